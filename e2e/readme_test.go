@@ -6,6 +6,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/lockledger/lockledger/internal/tools/loopback"
 )
 
 func snippets(t *testing.T, page, language string) (text string) {
@@ -63,7 +65,8 @@ func TestTutorialRuns(t *testing.T) {
 
 func TestTheGuideToTheEndOfADayRuns(t *testing.T) {
 	t.Parallel()
-	runBesideCluster(t, t.TempDir(), "trap 'kill $keeper 2>/dev/null || true' EXIT\n"+snippets(t, "../docs/books.md", "sh"), "--witnesses", "3", "--shards", "2")
+	steps := strings.ReplaceAll(snippets(t, "../docs/books.md", "sh"), "127.0.0.1:7420", loopback.NewHost()+":7420")
+	runBesideCluster(t, t.TempDir(), "trap 'kill $keeper 2>/dev/null || true' EXIT\n"+steps, "--witnesses", "3", "--shards", "2")
 }
 
 // runBesideCluster takes a comment on a line for the first line that it prints.

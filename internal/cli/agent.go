@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/host/shell"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 	"github.com/lockledger/lockledger/internal/tools/agent"
@@ -35,6 +36,7 @@ type agentCommand struct {
 	Socket    string        `xor:"listen" placeholder:"PATH" help:"The Unix socket (default: agent.sock in the profile)."`
 	Listen    string        `xor:"listen" placeholder:"ADDRESS" help:"Serve TCP on this loopback address instead, to callers with the token."`
 	Serve     string        `placeholder:"ADDR" help:"Also serve enrolled keys over TLS here: 0.0.0.0:7430."`
+	Books     string        `env:"LOCKLEDGER_BOOKS" placeholder:"ADDR" help:"The archive that answers Statement and Job: archive:7420."`
 	TokenFile string        `placeholder:"FILE" help:"The token for --listen, made if missing (default: agent.token in the profile)."`
 	Admin     string        `placeholder:"ADDR" help:"Also serve metrics and health checks here, without authentication: 127.0.0.1:9400."`
 	Lease     time.Duration `default:"5s" help:"How long locks outlast an agent that is dead or cut off, unless a caller asks for longer: 1s to 5m."`
@@ -66,7 +68,7 @@ func (c *agentCommand) Validate() error {
 	case c.TokenFile != "" && c.Listen == "":
 		return errors.New("--token-file goes with --listen")
 	}
-	return nil
+	return profiles.CheckBooks(c.Books)
 }
 
 func (c *agentCommand) Run(ctx context.Context) error {
@@ -77,6 +79,7 @@ func (c *agentCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer a.Close()
+	a.Books = c.Books
 	var admin net.Listener
 	if c.Admin != "" {
 		if admin, err = net.Listen("tcp", c.Admin); err != nil {

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lockledger/lockledger/internal/host/shell"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/tools/archive"
 	"github.com/lockledger/lockledger/internal/tools/audit"
@@ -38,6 +39,7 @@ type archiveCommand struct {
 	Size      byteSize      `placeholder:"500GB" help:"Drop the oldest log to stay near this size."`
 	Book      bool          `help:"Also keep a book of every commit with its proof, so that statement and job are quick. It takes the memory for all shards."`
 	KeepBook  time.Duration `placeholder:"87600h" help:"Drop what the book has that is older than this. By default none is dropped, and --keep and --size do not apply to it."`
+	Listen    string        `placeholder:"ADDR" help:"With --book: answer enrolled keys from it over TLS here, each within its prefixes: 0.0.0.0:7420."`
 	ReplyTime time.Duration `placeholder:"20ms" help:"Count each hour's late replies against this time, so that a claim only adds them up. It takes the memory for all shards."`
 	Admin     string        `placeholder:"ADDR" help:"Serve metrics here, without authentication: 127.0.0.1:9402."`
 }
@@ -47,8 +49,8 @@ func (c *archiveCommand) Validate() error {
 	switch {
 	case min(c.Keep, c.KeepBook, c.ReplyTime) < 0:
 		return errors.New("--keep, --keep-book and --reply-time must not be below zero")
-	case !c.Book && c.KeepBook > 0:
-		return errors.New("--keep-book goes with --book")
+	case !c.Book && (c.KeepBook > 0 || c.Listen != ""):
+		return errors.New("--keep-book and --listen go with --book")
 	}
 	return nil
 }
@@ -84,6 +86,14 @@ func (c *archiveCommand) Run(ctx context.Context) error {
 const lastPagesWithin = 5 * time.Second
 
 func (c *archiveCommand) follow(ctx context.Context, keeper *archive.Keeper, member *cluster.Member, log *slog.Logger) error {
+	var listener net.Listener
+	if c.Listen != "" {
+		var err error
+		if listener, err = shell.ListenForGuests(ctx, c.Listen); err != nil {
+			return fmt.Errorf("--listen: %w", err)
+		}
+		fmt.Fprintf(stdout, "ready: the book is on %s\n", listener.Addr())
+	}
 	var readers errgroup.Group
 	reading, stopReading := context.WithCancel(ctx)
 	defer stopReading()
@@ -96,6 +106,9 @@ func (c *archiveCommand) follow(ctx context.Context, keeper *archive.Keeper, mem
 	if c.Book {
 		pages := &book.Keeper{Log: keeper, Keep: c.KeepBook, Logger: log}
 		readers.Go(func() error { return pages.Run(writing, saved) })
+		if listener != nil {
+			readers.Go(func() error { return (&book.Server{Keeper: pages, Member: member}).Serve(reading, listener) })
+		}
 	}
 	err := keeper.Follow(ctx, member, archive.Limits{Keep: c.Keep, Size: int64(c.Size)}, log)
 	stopReading()

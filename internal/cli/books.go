@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/big"
 	"os"
@@ -9,6 +11,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/host/bookclient"
+	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/protocol/books"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/tools/archive"
@@ -20,28 +24,46 @@ import (
 
 // BookFlags is embedded by both.
 type BookFlags struct {
-	Archive string `required:"" placeholder:"DIR" help:"An archive of the log, with or without a book."`
-	Profile string `env:"LOCKLEDGER_PROFILE" placeholder:"DIR" help:"Also ask the witnesses for what the archive has yet to save."`
-	Cluster string `placeholder:"FILE" help:"Work offline, and check the archive against this cluster file."`
+	Archive string `placeholder:"DIR" help:"An archive of the log, with or without a book."`
+	Books   string `env:"LOCKLEDGER_BOOKS" placeholder:"ADDR" help:"Without --archive: ask the archive that serves its book here, with the profile's key."`
+	Profile string `env:"LOCKLEDGER_PROFILE" placeholder:"DIR" help:"With --archive: also ask the witnesses for what it has yet to save."`
+	Cluster string `placeholder:"FILE" help:"With --archive: work offline, and check it against this cluster file."`
 }
 
-// reader does without witnesses that do not answer, since the answer says how far it reaches.
-func (f BookFlags) reader(ctx context.Context) (_ *book.Reader, err error) {
+func (f BookFlags) checkBook() error {
+	if f.Archive == "" && (f.Books == "" || f.Profile == "" || f.Cluster != "") {
+		return errors.New("give --archive, or else --books and --profile without --cluster")
+	}
+	return profiles.CheckBooks(f.Books)
+}
+
+// past answers questions about it.
+type past interface {
+	File() *cluster.File
+	Statement(context.Context, books.Question, func(*books.Line) error) (*books.Reach, error)
+	Jobs(ctx context.Context, id string, proved bool) ([]books.Job, *books.Reach, error)
+}
+
+// past also reports whether the cluster can be asked.
+func (f BookFlags) past(ctx context.Context) (_ past, online bool, err error) {
 	var member *cluster.Member
 	var file *cluster.File
-	if f.Profile == "" || f.Cluster != "" {
+	switch {
+	case f.Archive == "":
+		member, err = ProfileFlag{f.Profile}.client(ctx)
+		return bookclient.Client{Member: member, Address: f.Books}, true, err
+	case f.Profile == "" || f.Cluster != "":
 		file, err = archiveFile(f.Archive, f.Cluster)
-	} else if member, err = (ProfileFlag{f.Profile}).unconfined(ctx); err == nil {
-		file = member.File
+	default:
+		if member, err = (ProfileFlag{f.Profile}).unconfined(ctx); err == nil {
+			file = member.File
+		}
 	}
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	kept, err := archive.Open(f.Archive, file)
-	if err != nil {
-		return nil, err
-	}
-	if member != nil {
+	if err == nil && member != nil { // it can do without the witnesses, since the answer says how far it reaches
 		witnesses := follow.Connect(member, 0)
 		defer witnesses.Close()
 		if _, _, err := witnesses.Horizon(ctx); err != nil {
@@ -49,13 +71,43 @@ func (f BookFlags) reader(ctx context.Context) (_ *book.Reader, err error) {
 			member = nil
 		}
 	}
-	return &book.Reader{Archive: kept, Member: member}, nil
+	return localPast{&book.Reader{Archive: kept, Member: member}}, member != nil, err
+}
+
+// localPast shows its progress, and waits for a running archive unless the witnesses can be asked.
+type localPast struct{ *book.Reader }
+
+func (p localPast) File() *cluster.File { return p.Archive.File() }
+
+func (p localPast) Statement(ctx context.Context, q books.Question, each func(*books.Line) error) (*books.Reach, error) {
+	defer showBar("replaying the log", p.Progress)()
+	if now := time.Now().UnixNano(); p.Member == nil {
+		p.Archive.Await(ctx, instantOf(min(cmp.Or(q.To, now), now)))
+	}
+	reach, err := p.Reader.Statement(ctx, q, each)
+	if err == nil {
+		p.Forget()
+	}
+	return reach, err
+}
+
+func (p localPast) Jobs(ctx context.Context, id string, proved bool) ([]books.Job, *books.Reach, error) {
+	defer showBar("replaying the log", p.Progress)()
+	asked := time.Now()
+	jobs, reach, err := p.Reader.Jobs(ctx, id, proved)
+	if err == nil && p.Member == nil && (len(jobs) == 0 || jobs[len(jobs)-1].Spent.Partial) && p.Archive.Await(ctx, asked) {
+		jobs, reach, err = p.Reader.Jobs(ctx, id, proved)
+	}
+	if err == nil {
+		p.Forget()
+	}
+	return jobs, reach, err
 }
 
 func instantOf(unixNano int64) time.Time { return time.Unix(0, unixNano).UTC() }
 
 // describeReach is the start of a sentence.
-func describeReach(r *book.Reach) string {
+func describeReach(r *books.Reach) string {
 	if r.Mark.Batch == 0 {
 		return fmt.Sprintf("There is no log of shard %d yet", r.Shard)
 	}

@@ -18,7 +18,6 @@ import (
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/verify"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
-	"github.com/lockledger/lockledger/internal/tools/book"
 )
 
 // This file writes and checks the files of statement and job. They are JSON Lines, and each line ends with a field "proof" that
@@ -101,7 +100,7 @@ type statementWriter struct {
 	sum  hash.Hash
 }
 
-func newStatementWriter(out io.Writer, file *cluster.File, q book.Question, read []byte) *statementWriter {
+func newStatementWriter(out io.Writer, file *cluster.File, q books.Question, read []byte) *statementWriter {
 	w := &statementWriter{books.Statement{File: file, Name: []byte(q.Name), Period: q.Period}, read, bufio.NewWriter(out), sha256.New()}
 	w.write((&statementHead{file.ID, w.Name, q.Period, read}).line())
 	return w

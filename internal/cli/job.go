@@ -1,19 +1,18 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"os"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/lockledger/lockledger/internal/base/durable"
 	"github.com/lockledger/lockledger/internal/protocol/books"
-	"github.com/lockledger/lockledger/internal/tools/book"
 )
 
 func init() {
@@ -33,26 +32,23 @@ type jobCommand struct {
 	Out string `placeholder:"FILE" help:"Also save it in this new file, with its proofs."`
 }
 
+// Validate is called by the parser.
+func (c *jobCommand) Validate() error { return cmp.Or(books.CheckID(string(c.ID)), c.checkBook()) }
+
 func (c *jobCommand) Run(ctx context.Context) error {
 	if c.Out != "" {
 		if err := refuseExisting(c.Out); err != nil {
 			return err
 		}
 	}
-	reader, err := c.reader(ctx)
+	source, _, err := c.past(ctx)
 	if err != nil {
 		return err
 	}
-	stop := showBar("replaying the log", reader.Progress)
-	asked := time.Now()
-	jobs, reach, err := reader.Jobs(ctx, string(c.ID), c.Out != "")
-	if err == nil && reader.Member == nil && (len(jobs) == 0 || jobs[len(jobs)-1].Spent.Partial) && reader.Archive.Await(ctx, asked) {
-		jobs, reach, err = reader.Jobs(ctx, string(c.ID), c.Out != "")
-	}
-	if stop(); err != nil {
+	jobs, reach, err := source.Jobs(ctx, string(c.ID), c.Out != "")
+	if err != nil {
 		return err
-	}
-	if reader.Forget(); len(jobs) == 0 {
+	} else if len(jobs) == 0 {
 		return noSuchJob(string(c.ID), reach)
 	}
 	if c.JSON {
@@ -65,8 +61,8 @@ func (c *jobCommand) Run(ctx context.Context) error {
 	if fmt.Fprintf(os.Stderr, "%s.\n", describeReach(reach)); c.Out == "" {
 		return nil
 	}
-	content := encodeJobs(reader.Archive.File(), jobs)
-	if _, err := checkJobs(reader.Archive.File(), jobs); err != nil {
+	content := encodeJobs(source.File(), jobs)
+	if _, err := checkJobs(source.File(), jobs); err != nil {
 		return err
 	} else if err := durable.WriteNew(c.Out, content, 0o600); err != nil {
 		return err
@@ -75,7 +71,7 @@ func (c *jobCommand) Run(ctx context.Context) error {
 	return nil
 }
 
-func noSuchJob(id string, reach *book.Reach) error {
+func noSuchJob(id string, reach *books.Reach) error {
 	var gaps strings.Builder
 	for _, gap := range reach.Gaps {
 		fmt.Fprintf(&gaps, " There is no log %s.", describeGap(gap))

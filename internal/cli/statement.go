@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"slices"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -16,7 +15,6 @@ import (
 
 	"github.com/lockledger/lockledger/internal/base/durable"
 	"github.com/lockledger/lockledger/internal/protocol/books"
-	"github.com/lockledger/lockledger/internal/tools/book"
 	"github.com/lockledger/lockledger/internal/tools/dataset"
 )
 
@@ -48,7 +46,7 @@ func (c *statementCommand) Validate() error {
 	if c.JSON && c.Format == dataset.CSV {
 		return errors.New("give only one of --json and --format")
 	}
-	return cmp.Or(c.check(), refuseWorkbook(c.Out))
+	return cmp.Or(books.CheckName(string(c.Name)), c.check(), c.checkBook(), refuseWorkbook(c.Out))
 }
 
 // lineWriter takes each line of a statement.
@@ -63,15 +61,12 @@ func (c *statementCommand) Run(ctx context.Context) error {
 			return err
 		}
 	}
-	reader, err := c.reader(ctx)
+	asked := time.Now()
+	source, online, err := c.past(ctx)
 	if err != nil {
 		return err
 	}
-	asked := time.Now()
-	if reader.Member == nil {
-		reader.Archive.Await(ctx, slices.MinFunc([]time.Time{cmp.Or(c.To.Time, asked), asked}, time.Time.Compare))
-	}
-	q := book.Question{Name: string(c.Name), Period: books.Between(c.From.Time, c.To.Time)}
+	q := books.Question{Name: string(c.Name), Period: books.Between(c.From.Time, c.To.Time)}
 	printed, saved := c.printer(), lineWriter{func(*books.Line) error { return nil }, nil}
 	var out *durable.File
 	var proved *statementWriter
@@ -81,15 +76,14 @@ func (c *statementCommand) Run(ctx context.Context) error {
 		}
 		defer out.Abort()
 		if q.Around = !isSheet(c.Out); q.Around {
-			proved = newStatementWriter(out, reader.Archive.File(), q, c.closingRead(ctx, reader))
+			proved = newStatementWriter(out, source.File(), q, c.closingRead(ctx, online))
 			saved = lineWriter{proved.add, proved.end}
 		} else {
 			saved = sheetOfLines(out, dataset.FormatOf(c.Out))
 		}
 	}
 	lines, unsaved := 0, error(nil)
-	stop := showBar("replaying the log", reader.Progress)
-	reach, err := reader.Statement(ctx, q, func(l *books.Line) error {
+	reach, err := source.Statement(ctx, q, func(l *books.Line) error {
 		if unsaved == nil { // it may be a gap's, which is the better thing to say
 			unsaved = saved.add(l)
 		}
@@ -99,11 +93,9 @@ func (c *statementCommand) Run(ctx context.Context) error {
 		lines++
 		return printed.add(l)
 	})
-	stop()
 	if err = cmp.Or(err, printed.end()); err != nil {
 		return err
 	}
-	reader.Forget()
 	if err := cmp.Or(c.sayReach(reach, lines, asked), unsaved); err != nil || out == nil {
 		return err
 	}
@@ -120,7 +112,7 @@ func (c *statementCommand) Run(ctx context.Context) error {
 }
 
 // sayReach fails if the period that was given has a time without log.
-func (c *statementCommand) sayReach(reach *book.Reach, lines int, asked time.Time) error {
+func (c *statementCommand) sayReach(reach *books.Reach, lines int, asked time.Time) error {
 	fmt.Fprintf(os.Stderr, "Writes to %s: %d. %s.\n", oneWord(string(c.Name)), lines, describeReach(reach))
 	if reach.Unread {
 		fmt.Fprintln(os.Stderr, "That is the end of the book. Give --to 0s to replay the log since then too.")
@@ -143,8 +135,8 @@ func (c *statementCommand) sayReach(reach *book.Reach, lines int, asked time.Tim
 }
 
 // closingRead comes before the log is read, so that the statement has the version that it shows.
-func (c *statementCommand) closingRead(ctx context.Context, reader *book.Reader) []byte {
-	if reader.Member == nil {
+func (c *statementCommand) closingRead(ctx context.Context, online bool) []byte {
+	if !online {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, closingReadWithin)

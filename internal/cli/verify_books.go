@@ -79,7 +79,7 @@ func printStatement(s *books.Statement) {
 	if s.To != 0 {
 		fmt.Fprintf(stdout, ", before %s", instantOf(s.To).Format(millisLayout))
 	}
-	fmt.Fprintln(stdout, ".\nA majority of witnesses certified each line's version and value, and its ids in the record's own shard.")
+	fmt.Fprintln(stdout, ".\nA majority of witnesses certified each line's version and value, and each id that it shows from the record's own shard.")
 	printUnprovedOfStatement(stdout, s)
 	fmt.Fprintln(stdout, "The exact times, the keys and any other ids are the word of whoever made it.")
 }

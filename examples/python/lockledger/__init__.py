@@ -5,9 +5,22 @@ It needs Python 3.10, and for agents on the network the package `cryptography`.
 
 from .agent import Agent
 from .async_agent import AsyncAgent
+from .books import Booked
 from .changes import Commit, Write
 from .errors import AgentError
 from .grant import AsyncGrant, Grant
 from .requests import Change, Locks, Record
 
-__all__ = ["Agent", "AgentError", "AsyncAgent", "AsyncGrant", "Change", "Commit", "Grant", "Locks", "Record", "Write"]
+__all__ = [
+    "Agent",
+    "AgentError",
+    "AsyncAgent",
+    "AsyncGrant",
+    "Booked",
+    "Change",
+    "Commit",
+    "Grant",
+    "Locks",
+    "Record",
+    "Write",
+]

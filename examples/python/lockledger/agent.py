@@ -9,6 +9,7 @@ from typing import Any, TypeVar, cast
 
 from . import blocking
 from .blocking import finish
+from .books import Booked
 from .calls import Calls, Feed
 from .changes import Commit
 from .grant import Grant
@@ -41,6 +42,21 @@ class Agent(Calls[Grant]):
             yield from names
             if not after:
                 return
+
+    def statement(
+        self, name: str, start: Issued | None = None, end: Issued | None = None, timeout: float | None = None
+    ) -> Iterator[Booked]:
+        """Yields a record's writes from start up to end, from the agent's --books. The timeout is for each page."""
+        after = ""
+        while True:
+            lines, after = finish(self._lines_after(name, start, end, after, timeout))
+            yield from lines
+            if not after:
+                return
+
+    def job(self, once: str, timeout: float | None = None) -> Booked:
+        """Returns how the job with an id ended, when, and what it wrote, from the agent's --books."""
+        return finish(self._job(once, timeout))
 
     def cursor(self, timeout: float | None = None) -> str:
         """Returns a cursor for changes that follows every commit so far."""

@@ -5,6 +5,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from types import CoroutineType
 from typing import Any, TypeVar, overload
 
+from .books import Booked
 from .calls import Calls, Feed, Later
 from .changes import Commit
 from .grant import AsyncGrant
@@ -41,6 +42,22 @@ class AsyncAgent(Calls[AsyncGrant]):
                 yield name
             if not after:
                 return
+
+    async def statement(
+        self, name: str, start: Issued | None = None, end: Issued | None = None, timeout: float | None = None
+    ) -> AsyncIterator[Booked]:
+        """Is like Agent.statement."""
+        after = ""
+        while True:
+            lines, after = await self._lines_after(name, start, end, after, timeout)
+            for line in lines:
+                yield line
+            if not after:
+                return
+
+    async def job(self, once: str, timeout: float | None = None) -> Booked:
+        """Is like Agent.job."""
+        return await self._job(once, timeout)
 
     async def cursor(self, timeout: float | None = None) -> str:
         """Is like Agent.cursor."""

@@ -8,6 +8,7 @@ from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from typing import Any, Generic, TypeVar, cast
 
 from .attempts import Attempts
+from .books import Booked, booked_of
 from .changes import Commit, commits_in, value_of
 from .clock import Deadline, Instant
 from .errors import AgentError, is_about_another_id, is_interruption
@@ -82,6 +83,17 @@ class Calls(abc.ABC, Generic[G]):
         if page["binaryNames"]:
             raise ValueError(f"a name that starts with {prefix} is not text")
         return page["names"], page["next"]
+
+    async def _lines_after(
+        self, name: str, start: Issued | None, end: Issued | None, after: str, timeout: float | None
+    ) -> tuple[list[Booked], str]:
+        period = {key: time for key, time in (("from_time", start), ("to_time", end)) if time is not None}
+        page = await self._call("Statement", {"name": name, "after": after, "text": True, **period}, timeout)
+        return [booked_of(line) for line in page["lines"]], page["next"]
+
+    async def _job(self, once: str, timeout: float | None) -> Booked:
+        reply = await self._call("Job", {"once": once, "text": True}, timeout)
+        return booked_of(reply["job"], reply["earlier"])
 
     async def _cursor(self, timeout: float | None) -> str:
         # Any moment during the call will do, and with a wrong clock a time of day could be just before it.

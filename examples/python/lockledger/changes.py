@@ -29,13 +29,14 @@ class Commit(NamedTuple):
 
 def commits_in(page: Any, progress: bool) -> list[Commit]:
     """Reads a reply of Changes. With progress, a cursor beyond its last commit becomes a commit with no writes."""
-    commits = [_commit(commit) for commit in page["commits"]]
+    commits = [commit_of(commit) for commit in page["commits"]]
     if progress and not (commits and commits[-1].cursor == page["cursor"]):
         commits.append(Commit(page["cursor"], "", [], "", []))
     return commits
 
 
-def _commit(commit: Any) -> Commit:
+def commit_of(commit: Any) -> Commit:
+    """Reads a Committed of a reply."""
     ids = commit["ids"] + [b64decode(encoded) for encoded in commit["binaryIds"]]
     writes = [_write(write) for write in commit["writes"]]
     return Commit(commit["cursor"], commit["once"], ids, commit["key"], writes, commit["partial"])

@@ -55,7 +55,7 @@ def as_json(value: object) -> str:
     if not isinstance(value, datetime):
         raise TypeError(f"a {type(value).__name__} cannot be sent to the agent")
     if value.utcoffset() is None:
-        raise ValueError("issued needs a time zone, so that it means the same on every worker")
+        raise ValueError("a date needs a time zone, so that it means the same on every worker")
     return value.isoformat()
 
 

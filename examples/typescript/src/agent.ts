@@ -3,6 +3,7 @@
 import { join } from "node:path";
 import { types } from "node:util";
 import { Attempts } from "./attempts.js";
+import { type Booked, bookedOf, type Job, jobOf } from "./books.js";
 import { type ChangesOptions, type Commit, commitsIn, contentOf, type Written } from "./changes.js";
 import { Instant } from "./clock.js";
 import { AgentError, isAboutAnotherID } from "./errors.js";
@@ -27,7 +28,7 @@ import {
 import { type Address, localRoute } from "./route.js";
 import { Request } from "./wire.js";
 
-export type { Agents, ChangesOptions, Commit, Read, Written };
+export type { Agents, Booked, ChangesOptions, Commit, Job, Read, Written };
 export { type Address, AgentError, type Change, Grant, type Issued, type JobID, type Locks };
 
 /** A client of `lockledger agent`. Thousands of its calls can be under way at once. */
@@ -86,6 +87,31 @@ export class Agent {
       yield* page.names;
       after = page.next;
     } while (after !== "");
+  }
+
+  /** Yields a record's writes from one time up to another, from the agent's --books. */
+  async *statement(
+    name: string,
+    { from, to }: { from?: Issued | undefined; to?: Issued | undefined } = {},
+    signal?: AbortSignal,
+  ): AsyncGenerator<Booked> {
+    const stamp = (time: Issued) => (typeof time === "string" ? time : time.toISOString());
+    const period = {
+      ...(from === undefined ? {} : { fromTime: stamp(from) }),
+      ...(to === undefined ? {} : { toTime: stamp(to) }),
+    };
+    let after = "";
+    do {
+      const page = await this.call("Statement", { name, ...period, after, text: true }, signal);
+      yield* page.lines.map(bookedOf);
+      after = page.next;
+    } while (after !== "");
+  }
+
+  /** Returns how the job with an id ended, when, and what it wrote, from the agent's --books. */
+  async job(once: string, signal?: AbortSignal): Promise<Job> {
+    const { job, earlier } = await this.call("Job", { once, text: true }, signal);
+    return jobOf(job, earlier);
   }
 
   /** Returns a cursor for changes that follows every commit so far. */

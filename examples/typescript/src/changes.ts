@@ -48,21 +48,24 @@ export interface Page {
   loop: string;
 }
 
+/** Reads one of a reply's. */
+export const commitOf = ({ cursor, once, ids, binaryIds, key, writes, partial }: Page["commits"][number]): Commit => ({
+  cursor,
+  once,
+  ids: [...ids, ...binaryIds.map(decode)],
+  key,
+  writes: writes.map((write) => ({
+    name: write.name || decode(write.binaryName),
+    old: contentOf(write.old),
+    new: contentOf(write.new),
+    version: BigInt(write.version),
+  })),
+  partial,
+});
+
 /** Reads a page. With progress, a cursor beyond its last commit becomes a commit with no writes. */
 export function commitsIn(page: Page, progress: boolean): Commit[] {
-  const commits: Commit[] = page.commits.map(({ cursor, once, ids, binaryIds, key, writes, partial }) => ({
-    cursor,
-    once,
-    ids: [...ids, ...binaryIds.map(decode)],
-    key,
-    writes: writes.map((write) => ({
-      name: write.name || decode(write.binaryName),
-      old: contentOf(write.old),
-      new: contentOf(write.new),
-      version: BigInt(write.version),
-    })),
-    partial,
-  }));
+  const commits = page.commits.map(commitOf);
   if (progress && commits.at(-1)?.cursor !== page.cursor) {
     commits.push({ cursor: page.cursor, once: "", ids: [], key: "", writes: [], partial: false });
   }

@@ -1,6 +1,7 @@
 // The agent's calls, and the parts of them that callers give and get.
 
 import { types } from "node:util";
+import type { Entry } from "./books.js";
 import type { Page } from "./changes.js";
 
 /** When a job was issued: a Date, or the same in RFC 3339. */
@@ -52,6 +53,11 @@ export interface Calls {
   Apply: [JobID & { changes: Change[]; text: true }, { records: Records }];
   CallOff: [JobID, object];
   List: [{ prefix: string; after: string }, { names: string[]; binaryNames: string[]; next: string }];
+  Statement: [
+    { name: string; fromTime?: string; toTime?: string; after: string; text: true },
+    { lines: Entry[]; next: string },
+  ];
+  Job: [{ once: string; text: true }, { job: Entry; earlier: Entry[] }];
   Changes: [
     { prefix: string; after: string; untilNow: boolean; loop?: string; ageMs?: number; sinceUs?: number; text: true },
     Page,

@@ -1,6 +1,7 @@
 package access
 
 import (
+	"errors"
 	"math"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
@@ -66,4 +67,24 @@ func Curtailments(keys Keys, asker cluster.Rights, argument []byte) ([]Curtailme
 		}
 	}
 	return found, nil
+}
+
+// Why nothing is left of a certificate.
+var (
+	ErrRevoked  = errors.New("this key has been revoked")
+	ErrNoPrefix = errors.New("a newer certificate has left this one no prefix")
+)
+
+// Leaves returns what is left of some rights. They are equal to those if the curtailment takes nothing more.
+func (c Curtailment) Leaves(was cluster.Rights) (cluster.Rights, error) {
+	left, err := cluster.NewRights(c.Read, c.Write, c.Expires)
+	switch {
+	case c.Revoked:
+		return was, ErrRevoked
+	case c.Nothing || err != nil:
+		return was, ErrNoPrefix
+	case left.Spans(was) && !was.Outlasts(left):
+		return was, nil
+	}
+	return was.WithSerial(cluster.Serial{}).Within(left.WithSerial(cluster.Serial{Issued: 1, Chosen: 1})), nil
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/lockledger/lockledger/internal/core/session"
+	"github.com/lockledger/lockledger/internal/host/bookclient"
 	"github.com/lockledger/lockledger/internal/host/changes"
 	"github.com/lockledger/lockledger/internal/protocol/stream"
 )
@@ -59,6 +60,7 @@ var kinds = []kind{
 	{session.ErrCalledOff, failedPrecondition, "called-off"},
 	{session.ErrJobFailed, failedPrecondition, "job-failed"},
 	{changes.ErrGap, failedPrecondition, "gap"},
+	{bookclient.ErrNoJob, failedPrecondition, "no-job"},
 	// These jobs may have been done. Callers would take failed_precondition for a refusal, and repeat what is unavailable.
 	{session.ErrTooOld, deadlineExceeded, "too-old"},
 	{session.ErrMayHaveRun, deadlineExceeded, "may-have-run"},

@@ -42,3 +42,14 @@ func checkAddresses(addresses []string, of, example string) error {
 	}
 	return nil
 }
+
+// BooksVariable names the environment's address of an archive that serves its book.
+const BooksVariable = "LOCKLEDGER_BOOKS"
+
+// CheckBooks takes an empty address for none.
+func CheckBooks(address string) error {
+	if address == "" {
+		return nil
+	}
+	return checkAddresses([]string{address}, "book", "archive:7420")
+}

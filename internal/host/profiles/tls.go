@@ -29,6 +29,16 @@ func ClientTLS(m *cluster.Member, server sig.PublicKey) (*tls.Config, error) {
 	return config, err
 }
 
+// GuestTLS returns the configuration for dialling a client that serves others, as an agent does. The provider has a gateway's key, and must not pose as one with it.
+func GuestTLS(m *cluster.Member, accept func(cluster.Credential) error) (*tls.Config, error) {
+	return tlsConfig(m, func(c cluster.Credential) error {
+		if !c.Role.IsClient() || c.Role == cluster.Gateway {
+			return fmt.Errorf("a %s answers there, not an agent or an archive", c.Role)
+		}
+		return accept(c)
+	})
+}
+
 // staff is how nodes, gateways and operators announce themselves. No server agrees to it as a protocol.
 const staff = "lockledger-staff"
 

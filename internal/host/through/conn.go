@@ -68,17 +68,11 @@ func (a *Agents) connect(ctx context.Context, n int) (*conn, error) {
 }
 
 func (c *conn) dial(ctx context.Context) error {
-	member := c.agents.Member.Newest()
-	config, err := profiles.ClientTLS(member, sig.PublicKey{})
+	config, err := profiles.GuestTLS(c.agents.Member.Newest(), func(agent cluster.Credential) error {
+		c.key = agent.Key
+		return nil
+	})
 	if err != nil {
-		return err
-	}
-	config.NextProtos, config.VerifyConnection = nil, func(state tls.ConnectionState) error {
-		agent, err := member.File.Admit(state.PeerCertificates[0])
-		// The provider has a gateway's key, and must not be able to pose as an agent with it.
-		if c.key = agent.Key; err == nil && (!agent.Role.IsClient() || agent.Role == cluster.Gateway) {
-			return fmt.Errorf("a %s answers there, not an agent", agent.Role)
-		}
 		return err
 	}
 	raw, err := (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", c.agents.Addresses[c.n])

@@ -145,6 +145,17 @@ func (w *When) Code(c *codec.Coder) {
 	codec.U64(c, &w.Latest)
 }
 
+// Times gives the earliest unless that is unknown, and the latest if it is another.
+func (w When) Times() (earliest, latest time.Time) {
+	if w.Earliest != 0 {
+		earliest = time.Unix(0, w.Earliest).UTC()
+	}
+	if w.Earliest < w.Latest {
+		latest = time.Unix(0, w.Latest).UTC()
+	}
+	return earliest, latest
+}
+
 // Period is the times from From up to, but not including, To. Zero leaves an end open.
 type Period struct{ From, To int64 }
 
@@ -213,8 +224,9 @@ func (l *Line) IDs() (ids []string) {
 
 // Confine takes out the ids that a key may not read.
 func (l *Line) Confine(rights cluster.Rights) {
-	l.Spent = slices.DeleteFunc(slices.Clone(l.Spent), func(w Write) bool { return !rights.Reads(w.Name) })
-	l.Elsewhere = slices.DeleteFunc(slices.Clone(l.Elsewhere), func(name []byte) bool { return !rights.Reads(name) })
+	hidden := func(name []byte) bool { return !rights.Reads(name[len(wire.OncePrefix):]) }
+	l.Spent = slices.DeleteFunc(slices.Clone(l.Spent), func(w Write) bool { return hidden(w.Name) })
+	l.Elsewhere = slices.DeleteFunc(slices.Clone(l.Elsewhere), hidden)
 }
 
 // sameRequest reports whether two lines are of one request in one shard.

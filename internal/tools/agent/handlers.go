@@ -70,7 +70,7 @@ func (a *Agent) Changes(ctx context.Context, r *agentpb.ChangesRequest) (*agentp
 	return readingOther[*agentpb.ChangesResponse](ctx, a, "Changes", r)
 }
 
-func readingOther[Reply proto.Message](ctx context.Context, a *Agent, name string, r otherRequest) (Reply, error) {
+func readingOther[Reply proto.Message](ctx context.Context, a *Agent, name string, r proto.Message) (Reply, error) {
 	return reading(ctx, a, func() (none Reply, _ error) {
 		c := newRequest()
 		c.Kind, c.other = stream.Other, &other{name: name, request: r}

@@ -24,8 +24,6 @@ const (
 )
 
 var (
-	errRevoked  = fmt.Errorf("%w: this key has been revoked", lockledger.ErrDenied)
-	errNoPrefix = fmt.Errorf("%w: a newer certificate has left this one no prefix", lockledger.ErrDenied)
 	errExpired  = fmt.Errorf("%w: %w", lockledger.ErrDenied, cluster.ErrExpired)
 	errRetired  = fmt.Errorf("%w: %w", lockledger.ErrDenied, cluster.ErrRetired)
 	errNarrowed = fmt.Errorf("%w: a newer certificate has narrowed this key, and the stream had calls outside its prefixes", lockledger.ErrUnavailable)
@@ -129,14 +127,10 @@ func (ks *keys) heard(from witness, lot []*key, found []access.Curtailment) {
 }
 
 func (k *key) curtail(c access.Curtailment) {
-	left, err := cluster.NewRights(c.Read, c.Write, c.Expires)
-	switch was := k.rights.Load(); {
-	case c.Revoked:
-		k.deny(errRevoked)
-	case c.Nothing || err != nil:
-		k.deny(errNoPrefix)
-	case !left.Spans(*was) || was.Outlasts(left):
-		left = was.WithSerial(cluster.Serial{}).Within(left.WithSerial(cluster.Serial{Issued: 1, Chosen: 1}))
+	was := *k.rights.Load()
+	if left, err := c.Leaves(was); err != nil {
+		k.deny(fmt.Errorf("%w: %w", lockledger.ErrDenied, err))
+	} else if left != was {
 		k.rights.Store(&left)
 		for l := range k.links {
 			go l.confine()

@@ -167,10 +167,20 @@ func (o *other) confine(rights *cluster.Rights) error {
 	if o.rights == nil {
 		o.rights = rights
 	}
-	if r, is := o.request.(*agentpb.ChangesRequest); is && r.After == "" {
-		return nil
+	var prefix string // which asks for all, if the request is of an unknown kind
+	switch r := o.request.(type) {
+	case *agentpb.ListRequest:
+		prefix = r.Prefix
+	case *agentpb.ChangesRequest:
+		if prefix = r.Prefix; r.After == "" {
+			return nil
+		}
+	case *agentpb.StatementRequest:
+		prefix = r.Name
+	case *agentpb.JobRequest:
+		prefix = r.Once
 	}
-	if err := rights.CheckPrefix([]byte(o.request.GetPrefix())); err != nil {
+	if err := rights.CheckPrefix([]byte(prefix)); err != nil {
 		return fmt.Errorf("%w: %w", lockledger.ErrDenied, err)
 	}
 	return nil

@@ -20,16 +20,10 @@ const namesPerPage = 1000
 // other is such a call, in the messages of agent.proto.
 type other struct {
 	name    string
-	request otherRequest
+	request proto.Message
 	reply   proto.Message
 	asJSON  bool
 	rights  *cluster.Rights // of a caller on the network
-}
-
-// otherRequest reads only names under its prefix.
-type otherRequest interface {
-	proto.Message
-	GetPrefix() string
 }
 
 func (c *call) parseOther() error {
@@ -39,9 +33,13 @@ func (c *call) parseOther() error {
 		c.other.request = new(agentpb.ListRequest)
 	case "Changes":
 		c.other.request = new(agentpb.ChangesRequest)
+	case "Statement":
+		c.other.request = new(agentpb.StatementRequest)
+	case "Job":
+		c.other.request = new(agentpb.JobRequest)
 	default:
 		c.other = nil
-		return fmt.Errorf("%w as %.100q; Other takes List and Changes", agentlink.ErrNoCall, c.Text)
+		return fmt.Errorf("%w as %.100q; Other takes List, Changes, Statement and Job", agentlink.ErrNoCall, c.Text)
 	}
 	_ = strictJSON("").Unmarshal(c.JSON, c.other.request) // it leaves any error in the message
 	return undecoded(c.other.request)
@@ -57,6 +55,10 @@ func (o *other) run(ctx context.Context, c *call) (err error) {
 			hideIDs(page, o.rights)
 		}
 		o.reply = page
+	case *agentpb.StatementRequest:
+		o.reply, err = a.pageOfStatement(ctx, r, o.rights)
+	case *agentpb.JobRequest:
+		o.reply, err = a.jobOf(ctx, r, o.rights)
 	}
 	if err == nil && o.asJSON {
 		c.proof, err = strictJSON("").Marshal(o.reply)

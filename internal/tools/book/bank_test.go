@@ -192,7 +192,7 @@ func (b *bank) grow() *archive.Archive {
 }
 
 // statement returns the lines of a period, and what their proofs show if those were asked for.
-func statement(t *testing.T, r *Reader, q Question) (lines []posting, _ *books.Statement, _ *Reach, _ error) {
+func statement(t *testing.T, r *Reader, q books.Question) (lines []posting, _ *books.Statement, _ *books.Reach, _ error) {
 	s := &books.Statement{File: r.Archive.File(), Name: []byte(q.Name), Period: q.Period}
 	reach, err := r.Statement(t.Context(), q, func(l *books.Line) error {
 		if q.Has(l.When) {

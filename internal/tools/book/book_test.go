@@ -28,7 +28,7 @@ func (b *bank) answersAsPosted(t *testing.T, r *Reader, rng *rand.Rand, question
 	start := b.posted["acct/0"][0].time - int64(20*time.Second)
 	for n := range questions {
 		from := start + rng.Int64N(b.now-start-int64(5*time.Second))/int64(time.Second)*int64(time.Second)
-		q := Question{Name: fmt.Sprint("acct/", rng.IntN(6)), Period: books.Period{From: from, To: min(from+rng.Int64N(int64(time.Minute))+1, b.now-int64(3*time.Second))}, Around: n%2 == 0}
+		q := books.Question{Name: fmt.Sprint("acct/", rng.IntN(6)), Period: books.Period{From: from, To: min(from+rng.Int64N(int64(time.Minute))+1, b.now-int64(3*time.Second))}, Around: n%2 == 0}
 		if n < 2 {
 			q.Period = books.Period{}
 		}
@@ -118,7 +118,7 @@ func TestAMergeUnderAReaderOrBeforeACrashRepeatsNoLine(t *testing.T) {
 		t.Fatalf("%v are left, beside %v", left, replaced)
 	}
 	var lines []posting
-	w := &walk{Reader: r, Question: Question{Name: name}, each: func(l *books.Line) error { lines = append(lines, postingOf(l)); return nil }}
+	w := &walk{Reader: r, Question: books.Question{Name: name}, each: func(l *books.Line) error { lines = append(lines, postingOf(l)); return nil }}
 	if check(t, w.read(t.Context(), listed)); !slices.Equal(lines, b.posted[name]) {
 		t.Errorf("a reader that had listed the old volumes gets %+v", lines)
 	}
@@ -133,7 +133,7 @@ func TestAWriteIsDatedByItsDecisionHoweverLateItsShardSavesIt(t *testing.T) {
 	for range 40 {
 		b.idle()
 	}
-	q := Question{Name: last, Period: books.Period{From: decided - 1, To: decided + 1}}
+	q := books.Question{Name: last, Period: books.Period{From: decided - 1, To: decided + 1}}
 	for _, a := range []*archive.Archive{b.archive(), b.grow()} {
 		if lines, _, reach, err := statement(t, &Reader{Archive: a}, q); err != nil || len(lines) > 0 || reach.Time >= q.To {
 			t.Errorf("before the write is saved, there are the lines %+v up to %+v (%v)", lines, reach, err)
@@ -141,7 +141,7 @@ func TestAWriteIsDatedByItsDecisionHoweverLateItsShardSavesIt(t *testing.T) {
 		if jobs, _, err := (&Reader{Archive: a}).Jobs(t.Context(), b.posted[last][0].once, false); err != nil || len(jobs) > 0 {
 			t.Errorf("before its id is saved, the job is %+v (%v)", jobs, err)
 		}
-		if lines, _, _, err := statement(t, &Reader{Archive: a}, Question{Name: first}); err != nil || len(lines) != 1 || lines[0].once != "" {
+		if lines, _, _, err := statement(t, &Reader{Archive: a}, books.Question{Name: first}); err != nil || len(lines) != 1 || lines[0].once != "" {
 			t.Errorf("at home there are the lines %+v (%v)", lines, err)
 		}
 	}
@@ -161,7 +161,7 @@ func TestAPinThatIsNotDecidedHoldsNoStatementBack(t *testing.T) {
 	pin := lt.Acquire(1, lock.Exclusive, name)
 	pin.Verb, pin.Across = wire.Pin, &wire.Across{Home: wire.Ref{Session: b.workers[0].ID, Op: 1}}
 	b.stamp(1, pin)
-	q := Question{Name: name, Period: books.Period{To: b.now + int64(5*time.Second)}}
+	q := books.Question{Name: name, Period: books.Period{To: b.now + int64(5*time.Second)}}
 	for range 4 {
 		b.idle()
 	}
@@ -196,15 +196,41 @@ func TestAGapIsReportedUnlessTheVersionsShowThatItHidesNothing(t *testing.T) {
 	check(t, err)
 	for range 2 {
 		for name, gaps := range map[string]int{busy: 1, quiet: 0} {
-			if lines, _, reach, err := statement(t, &Reader{Archive: a}, Question{Name: name}); err != nil || len(lines) != 2 || len(reach.Gaps) != gaps {
+			if lines, _, reach, err := statement(t, &Reader{Archive: a}, books.Question{Name: name}); err != nil || len(lines) != 2 || len(reach.Gaps) != gaps {
 				t.Errorf("%s has the lines %+v and the gaps %+v (%v)", name, lines, reach.Gaps, err)
 			}
 		}
-		q := Question{Name: busy, Period: books.Period{From: b.now}, Around: true}
+		q := books.Question{Name: busy, Period: books.Period{From: b.now}, Around: true}
 		if lines, proved, _, err := statement(t, &Reader{Archive: a}, q); err != nil || len(lines) != 1 || proved.Opens {
 			t.Errorf("after the gap, %+v proves %+v (%v)", lines, proved.Shows, err)
 		}
+		q = books.Question{Name: busy, UpToGap: true}
+		if lines, _, reach, err := statement(t, &Reader{Archive: a}, q); err != nil || len(lines) != 1 || len(reach.Lacks(q.Period)) != 1 {
+			t.Errorf("up to the gap, there are the lines %+v and the gaps %+v (%v)", lines, reach.Gaps, err)
+		}
 		writeBook(t, a)
+	}
+}
+
+func TestAStatementGoesOnAfterAnyOfItsLines(t *testing.T) {
+	t.Parallel()
+	b := newBank(t)
+	b.settle(rand.New(rand.NewPCG(4, 0)), 40)
+	r, all := &Reader{Archive: b.grow(), OnlyBook: true}, b.posted["acct/1"]
+	q := books.Question{Name: "acct/1", Period: books.Period{From: all[1].time}, Around: true, UpToGap: true}
+	for n := 1; n < len(all); n++ {
+		var lines []posting
+		_, err := r.Statement(t.Context(), q, func(l *books.Line) error {
+			if q.Has(l.When) {
+				if lines = append(lines, postingOf(l)); len(lines) == 1 {
+					q.After = l.Cursor()
+				}
+			}
+			return nil
+		})
+		if err != nil || !slices.Equal(lines, all[n:]) {
+			t.Fatalf("after %d lines come %+v (%v)", n, lines, err)
+		}
 	}
 }
 
@@ -241,7 +267,7 @@ func TestNoDamageToAVolumeChangesAnAnswer(t *testing.T) {
 			clear(damaged[at:min(at+64, len(damaged))])
 		}
 		check(t, os.WriteFile(path, damaged, 0o600))
-		lines, _, _, err := statement(t, &Reader{Archive: a}, Question{Name: name})
+		lines, _, _, err := statement(t, &Reader{Archive: a}, books.Question{Name: name})
 		if err == nil && !slices.Equal(lines, b.posted[name]) || err != nil && !strings.Contains(err.Error(), path) {
 			t.Fatalf("with byte %d changed, there are the lines %+v (%v)", at, lines, err)
 		}
@@ -297,16 +323,16 @@ func TestAStatementThatIsStoppedResumes(t *testing.T) {
 	}
 	a := b.archive()
 	ctx, stop := context.WithCancel(t.Context())
-	if _, err := (&Reader{Archive: a}).Statement(ctx, Question{Name: name}, func(*books.Line) error { stop(); return ctx.Err() }); err == nil {
+	if _, err := (&Reader{Archive: a}).Statement(ctx, books.Question{Name: name}, func(*books.Line) error { stop(); return ctx.Err() }); err == nil {
 		t.Fatal("it was not stopped")
 	}
 	check(t, os.Remove(filepath.Join(a.Dir(), "shard-0", "log-000000000001")))
 	r := &Reader{Archive: a}
-	if lines, _, _, err := statement(t, r, Question{Name: name}); err != nil || !slices.Equal(lines, b.posted[name]) || r.Progress() != 1 {
+	if lines, _, _, err := statement(t, r, books.Question{Name: name}); err != nil || !slices.Equal(lines, b.posted[name]) || r.Progress() != 1 {
 		t.Errorf("it goes on with %+v, and ends at %v (%v)", lines, r.Progress(), err)
 	}
 	r.Forget()
-	if _, _, _, err := statement(t, r, Question{Name: name}); err == nil {
+	if _, _, _, err := statement(t, r, books.Question{Name: name}); err == nil {
 		t.Error("a whole answer leaves its notes behind")
 	}
 }

@@ -3,7 +3,6 @@ package book
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"slices"
 
 	"github.com/lockledger/lockledger/internal/protocol/books"
@@ -14,12 +13,12 @@ import (
 
 // Jobs returns each use of a Once id, oldest first. There are several only if the cluster had forgotten it.
 // With proved, each job also has the writes before its own. If the book has the id, no other log is searched.
-func (r *Reader) Jobs(ctx context.Context, id string, proved bool) ([]books.Job, *Reach, error) {
+func (r *Reader) Jobs(ctx context.Context, id string, proved bool) ([]books.Job, *books.Reach, error) {
 	name := wire.OncePrefix + id
-	if id == "" || len(name) > wire.MaxName {
-		return nil, nil, fmt.Errorf("a Once id has 1 to %d bytes", wire.MaxName-1)
+	if err := books.CheckID(id); err != nil {
+		return nil, nil, err
 	}
-	w := &walk{Reader: r, Question: Question{Name: name}, search: search{keys: map[string]bool{name: true}}}
+	w := &walk{Reader: r, Question: books.Question{Name: name}, search: search{keys: map[string]bool{name: true}}}
 	w.Shard = r.Archive.File().ShardOf([]byte(name))
 	pieces, err := r.pieces(w.Shard)
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core/ledger"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
 	"github.com/lockledger/lockledger/internal/tools/archive"
 	"github.com/lockledger/lockledger/internal/tools/follow"
 )
@@ -27,6 +28,7 @@ type Log interface {
 	Reader() (*archive.Archive, error)
 	// Saved is closed when more of the log has been saved.
 	Saved() <-chan struct{}
+	Hurry() error
 }
 
 // Keeper writes one archive's book.
@@ -43,14 +45,15 @@ type Keeper struct {
 type shardKeeper struct {
 	*Keeper
 	shard  uint16
+	ledger *ledger.Ledger
 	scribe *scribe
-	done   uint64 // it looks for unbooked log only after this batch, or it would write again what has expired
 	wrote  chan struct{}
 
-	mu     sync.Mutex // for the rest, which the server reads
-	ledger *ledger.Ledger
-	time   time.Time     // of the last batch in the book
-	grown  chan struct{} // closed when that changes
+	mu sync.Mutex // for changes to the rest, which the server reads
+	// done is the last batch that it has booked. It looks for unbooked log only after that, or it would write again what has expired.
+	done  uint64
+	time  time.Time     // of that batch
+	grown chan struct{} // closed when those change
 }
 
 func (k *Keeper) start() error {
@@ -97,7 +100,7 @@ func (s *shardKeeper) run(ctx context.Context, last <-chan struct{}) error {
 			return err
 		case err != nil:
 			s.Logger.Error("the book is not being written, and will be tried again", "shard", s.shard, "error", err)
-			s.setLedger(nil)
+			s.ledger = nil
 			next, retry = nil, time.After(retryAfter)
 		case more:
 			continue
@@ -151,14 +154,14 @@ func (s *shardKeeper) write(ctx context.Context) (more bool, _ error) {
 		return false, err
 	}
 	if s.ledger == nil || s.ledger.Tip().Index+1 != run.First {
-		s.setLedger(nil) // before another is loaded
+		s.ledger = nil // before another is loaded
 		l, err := a.StateBefore(s.shard, run.First)
 		if err != nil {
 			return false, err
 		}
 		s.scribe = &scribe{from: run.First}
 		s.scribe.attach(l)
-		s.setLedger(l)
+		s.ledger = l
 	}
 	source, err := a.Log(s.shard, s.ledger.Tip().Index)
 	if err != nil {
@@ -178,19 +181,11 @@ func (s *shardKeeper) write(ctx context.Context) (more bool, _ error) {
 }
 
 func (s *shardKeeper) step(replay *follow.Replay) error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	step, err := replay.Step()
 	if err != nil {
 		return err
 	}
 	return s.scribe.add(step)
-}
-
-func (s *shardKeeper) setLedger(l *ledger.Ledger) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.ledger = l
 }
 
 func (s *shardKeeper) save(a *archive.Archive) error {
@@ -220,6 +215,34 @@ func (s *shardKeeper) tidy(ctx context.Context) {
 		}
 		if err != nil && ctx.Err() == nil {
 			s.Logger.Error("the book's volumes could not be merged or dropped, which will be tried again", "shard", s.shard, "error", err)
+		}
+	}
+}
+
+// isPast reports whether every shard's book is known to be past a time.
+func (k *Keeper) isPast(t time.Time) bool {
+	return !slices.ContainsFunc(k.shards, func(s *shardKeeper) bool {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return !s.time.After(t)
+	})
+}
+
+// await reports whether the book has got a batch before ctx ended.
+func (s *shardKeeper) await(ctx context.Context, batch uint64) bool {
+	for {
+		s.mu.Lock()
+		done, grown := s.done, s.grown
+		s.mu.Unlock()
+		if done >= batch {
+			return true
+		}
+		_ = s.Hurry() // or else the file ends when it is due
+		select {
+		case <-ctx.Done():
+			return false
+		case <-grown:
+		case <-time.After(wire.ClocksAgree): // a file that is opened later must be hurried too
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sort"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -39,6 +40,8 @@ type Reader struct {
 	Member *cluster.Member
 	// OnlyBook replays nothing.
 	OnlyBook bool
+	// CurrentAt, if set, is a time since which the book has taken in all that the witnesses had.
+	CurrentAt int64
 
 	done, total atomic.Int64 // batches to replay
 	mu          sync.Mutex
@@ -340,6 +343,19 @@ func (v *volume) commits(pages []int64, key string) iter.Seq2[*commit, error] {
 			}
 		}
 	}
+}
+
+// from leaves out the pages that are before a batch.
+func (v *volume) from(batch uint64, pages []int64) (_ []int64, failure error) {
+	if batch <= v.First {
+		return pages, nil
+	}
+	first := sort.Search(len(pages), func(i int) bool {
+		commits, _, err := v.commitsAt(pages[i], "")
+		failure = errors.Join(failure, err)
+		return len(commits) == 0 || commits[0].seal.Batch().Index >= batch
+	})
+	return pages[first:], failure
 }
 
 // all is commits for a key that has few.

@@ -20,7 +20,7 @@ func TestNoLineCanBeAlteredOrLeftOutUnnoticed(t *testing.T) {
 		b.decide(b.name(fmt.Sprint(wire.OncePrefix, n, "-"), 0)[1:], name, other)
 	}
 	r := &Reader{Archive: b.archive()}
-	q := Question{Name: name, Period: books.Period{From: b.posted[name][2].time, To: b.posted[name][4].time + 1}, Around: true}
+	q := books.Question{Name: name, Period: books.Period{From: b.posted[name][2].time, To: b.posted[name][4].time + 1}, Around: true}
 	var encoded [][]byte // versions 2 to 6
 	_, err := r.Statement(t.Context(), q, func(l *books.Line) error { encoded = append(encoded, codec.Append(nil, l)); return nil })
 	check(t, err)

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/lockledger/lockledger/internal/protocol/books"
@@ -20,33 +19,11 @@ const (
 	mostAround = 16
 )
 
-// Question asks for a record's writes in a period.
-type Question struct {
-	Name string
-	books.Period
-	// Around also asks for the writes just outside the period, which prove its ends.
-	Around bool
-}
-
-// Reach says how much of the log an answer has seen.
-type Reach struct {
-	Shard uint16
-	// Mark is the last batch that was read. No write after it is dated before Time.
-	Mark feed.Mark
-	Time int64
-	// Gaps are the times in the period for which there is no log. One at the log's start has no Earliest.
-	Gaps []books.When
-	// Current is set if no write that was acknowledged before the question is missing, whatever Time says.
-	Current bool
-	// Unread is set if the archive has later log, which the book lacks and the question did not ask for.
-	Unread bool
-}
-
 // Statement gives each line of the period in order. With Around it gives a run of consecutive writes, which may begin before the period and end after it.
 // Without an end, the period ends with the book, unless the rest of the log is quick to replay.
-func (r *Reader) Statement(ctx context.Context, q Question, each func(*books.Line) error) (*Reach, error) {
-	if q.Name == "" || len(q.Name) > wire.MaxName || wire.IsOnce(q.Name) {
-		return nil, fmt.Errorf("a record's name has 1 to %d bytes, and the first is not zero", wire.MaxName)
+func (r *Reader) Statement(ctx context.Context, q books.Question, each func(*books.Line) error) (*books.Reach, error) {
+	if err := books.CheckName(q.Name); err != nil {
+		return nil, err
 	}
 	w := &walk{Reader: r, Question: q, each: each, search: search{keys: map[string]bool{q.Name: true}}}
 	w.Shard = r.Archive.File().ShardOf([]byte(q.Name))
@@ -58,6 +35,9 @@ func (r *Reader) Statement(ctx context.Context, q Question, each func(*books.Lin
 		pieces, w.Unread = pieces[:n], true
 	}
 	first, end := overlapping(pieces, q.Period)
+	for w.begun = q.After.Batch != 0; first < end-1 && pieces[first].Last < q.After.Batch; {
+		first++
+	}
 	if first == len(pieces) && first > 0 {
 		first-- // which shows how far the log goes
 	}
@@ -74,14 +54,17 @@ func (r *Reader) Statement(ctx context.Context, q Question, each func(*books.Lin
 	if err == nil {
 		err = w.finish(ctx)
 	}
+	if errors.Is(err, errFound) { // a gap
+		err = w.flush(ctx)
+	}
 	return &w.Reach, err
 }
 
 // walk goes through one record's writes.
 type walk struct {
 	*Reader
-	Question
-	Reach
+	books.Question
+	books.Reach
 	search
 	each func(*books.Line) error
 
@@ -101,6 +84,10 @@ type walk struct {
 func (w *walk) read(ctx context.Context, pieces []piece) error {
 	err := volumes(ctx, w.Reader, pieces, w.search, func(v *volume) ([]int64, error) { return v.pagesOf(w.Name) }, func(v *volume, pages []int64) error {
 		w.enter(v)
+		pages, err := v.from(w.After.Batch, pages)
+		if err != nil {
+			return err
+		}
 		for m, err := range v.commits(pages, w.Name) {
 			if err == nil {
 				err = w.add(ctx, m)
@@ -131,7 +118,7 @@ func (w *walk) leave(v *volume) error {
 	if w.next, w.Mark, w.Time = v.asked.Last+1, v.tip, v.end; v.asked.Last < v.Last {
 		w.Mark, w.Time = feed.Mark{Batch: v.asked.Last}, v.times.Earliest
 	}
-	if w.Current = v.current; len(w.Archive.File().Shards) == 1 {
+	if w.Current = v.current || w.CurrentAt != 0; len(w.Archive.File().Shards) == 1 {
 		return nil
 	}
 	open, err := v.openPins()
@@ -149,7 +136,14 @@ func (w *walk) add(ctx context.Context, m *commit) error {
 	if write.Version() == 1 || w.last != nil && write.Version() == w.last.Version()+1 {
 		w.Gaps = w.Gaps[:len(w.Gaps)-w.unsure]
 	}
-	if w.last, w.unsure, w.found = write, 0, append(w.found, m); len(w.found) < joinedAtOnce {
+	w.last, w.unsure = write, 0
+	if index := m.seal.Batch().Index; index < w.After.Batch || index == w.After.Batch && write.Version() <= w.After.Version {
+		w.Gaps = nil
+		return nil
+	} else if w.UpToGap && len(w.Lacks(w.Period)) > 0 {
+		return errFound
+	}
+	if w.found = append(w.found, m); len(w.found) < joinedAtOnce {
 		return nil
 	}
 	return w.flush(ctx)
@@ -309,7 +303,7 @@ func (w *walk) settlePins(ctx context.Context) error {
 	}
 	decided, err := w.findLegs(ctx, legs, anyDecision, func(shard int) bool { return shard < int(w.Shard) })
 	for _, home := range decided {
-		w.Time, w.Current = min(w.Time, home.when.Earliest), false
+		w.Time, w.Current = min(w.Time, home.when.Earliest), w.Current && w.CurrentAt != 0 && home.when.Earliest > w.CurrentAt
 	}
 	for shard := uint16(0); err == nil && len(decided) < len(legs) && shard < w.Shard; shard++ {
 		var pieces []piece

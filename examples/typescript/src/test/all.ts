@@ -1,6 +1,7 @@
 // Runs all the tests on one cluster.
 
 import "./arguments.js";
+import "./books.js";
 import "./calls.js";
 import "./grants.js";
 import "./ids.js";

@@ -44,6 +44,10 @@ const (
 	AgentListProcedure = "/lockledger.v1.Agent/List"
 	// AgentChangesProcedure is the fully-qualified name of the Agent's Changes RPC.
 	AgentChangesProcedure = "/lockledger.v1.Agent/Changes"
+	// AgentStatementProcedure is the fully-qualified name of the Agent's Statement RPC.
+	AgentStatementProcedure = "/lockledger.v1.Agent/Statement"
+	// AgentJobProcedure is the fully-qualified name of the Agent's Job RPC.
+	AgentJobProcedure = "/lockledger.v1.Agent/Job"
 	// AgentCommitProcedure is the fully-qualified name of the Agent's Commit RPC.
 	AgentCommitProcedure = "/lockledger.v1.Agent/Commit"
 	// AgentMarkDoneProcedure is the fully-qualified name of the Agent's MarkDone RPC.
@@ -77,6 +81,12 @@ type AgentClient interface {
 	// It waits up to 5 seconds for one, and then gives only a cursor. A call may be repeated, also at another agent.
 	// A cursor that is too old is failed_precondition, with the reason gap.
 	Changes(context.Context, *ChangesRequest) (*ChangesResponse, error)
+	// Statement gives a page of a record's writes in a period, from the book that the agent's --books names.
+	// If the book lacks some of the period, that is failed_precondition, with the reason gap.
+	Statement(context.Context, *StatementRequest) (*StatementResponse, error)
+	// Job says how the job with an id ended, when, and what it wrote, from the same book.
+	// If none has ended, that is failed_precondition, with the reason no-job, or gap if the book lacks some of the log.
+	Job(context.Context, *JobRequest) (*JobResponse, error)
 	// Commit saves all the writes or none, and releases the locks. Two writes to
 	// one record are invalid, and so is a grant of an id and no record. A commit that is
 	// invalid or too large keeps the grant.
@@ -144,6 +154,18 @@ func NewAgentClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(agentMethods.ByName("Changes")),
 			connect.WithClientOptions(opts...),
 		),
+		statement: connect.NewClient[StatementRequest, StatementResponse](
+			httpClient,
+			baseURL+AgentStatementProcedure,
+			connect.WithSchema(agentMethods.ByName("Statement")),
+			connect.WithClientOptions(opts...),
+		),
+		job: connect.NewClient[JobRequest, JobResponse](
+			httpClient,
+			baseURL+AgentJobProcedure,
+			connect.WithSchema(agentMethods.ByName("Job")),
+			connect.WithClientOptions(opts...),
+		),
 		commit: connect.NewClient[CommitRequest, CommitResponse](
 			httpClient,
 			baseURL+AgentCommitProcedure,
@@ -202,6 +224,8 @@ type agentClient struct {
 	apply      *connect.Client[ApplyRequest, ApplyResponse]
 	list       *connect.Client[ListRequest, ListResponse]
 	changes    *connect.Client[ChangesRequest, ChangesResponse]
+	statement  *connect.Client[StatementRequest, StatementResponse]
+	job        *connect.Client[JobRequest, JobResponse]
 	commit     *connect.Client[CommitRequest, CommitResponse]
 	markDone   *connect.Client[MarkDoneRequest, MarkDoneResponse]
 	markFailed *connect.Client[MarkFailedRequest, MarkFailedResponse]
@@ -251,6 +275,24 @@ func (c *agentClient) List(ctx context.Context, req *ListRequest) (*ListResponse
 // Changes calls lockledger.v1.Agent.Changes.
 func (c *agentClient) Changes(ctx context.Context, req *ChangesRequest) (*ChangesResponse, error) {
 	response, err := c.changes.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Statement calls lockledger.v1.Agent.Statement.
+func (c *agentClient) Statement(ctx context.Context, req *StatementRequest) (*StatementResponse, error) {
+	response, err := c.statement.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Job calls lockledger.v1.Agent.Job.
+func (c *agentClient) Job(ctx context.Context, req *JobRequest) (*JobResponse, error) {
+	response, err := c.job.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -344,6 +386,12 @@ type AgentHandler interface {
 	// It waits up to 5 seconds for one, and then gives only a cursor. A call may be repeated, also at another agent.
 	// A cursor that is too old is failed_precondition, with the reason gap.
 	Changes(context.Context, *ChangesRequest) (*ChangesResponse, error)
+	// Statement gives a page of a record's writes in a period, from the book that the agent's --books names.
+	// If the book lacks some of the period, that is failed_precondition, with the reason gap.
+	Statement(context.Context, *StatementRequest) (*StatementResponse, error)
+	// Job says how the job with an id ended, when, and what it wrote, from the same book.
+	// If none has ended, that is failed_precondition, with the reason no-job, or gap if the book lacks some of the log.
+	Job(context.Context, *JobRequest) (*JobResponse, error)
 	// Commit saves all the writes or none, and releases the locks. Two writes to
 	// one record are invalid, and so is a grant of an id and no record. A commit that is
 	// invalid or too large keeps the grant.
@@ -407,6 +455,18 @@ func NewAgentHandler(svc AgentHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(agentMethods.ByName("Changes")),
 		connect.WithHandlerOptions(opts...),
 	)
+	agentStatementHandler := connect.NewUnaryHandlerSimple(
+		AgentStatementProcedure,
+		svc.Statement,
+		connect.WithSchema(agentMethods.ByName("Statement")),
+		connect.WithHandlerOptions(opts...),
+	)
+	agentJobHandler := connect.NewUnaryHandlerSimple(
+		AgentJobProcedure,
+		svc.Job,
+		connect.WithSchema(agentMethods.ByName("Job")),
+		connect.WithHandlerOptions(opts...),
+	)
 	agentCommitHandler := connect.NewUnaryHandlerSimple(
 		AgentCommitProcedure,
 		svc.Commit,
@@ -467,6 +527,10 @@ func NewAgentHandler(svc AgentHandler, opts ...connect.HandlerOption) (string, h
 			agentListHandler.ServeHTTP(w, r)
 		case AgentChangesProcedure:
 			agentChangesHandler.ServeHTTP(w, r)
+		case AgentStatementProcedure:
+			agentStatementHandler.ServeHTTP(w, r)
+		case AgentJobProcedure:
+			agentJobHandler.ServeHTTP(w, r)
 		case AgentCommitProcedure:
 			agentCommitHandler.ServeHTTP(w, r)
 		case AgentMarkDoneProcedure:
@@ -510,6 +574,14 @@ func (UnimplementedAgentHandler) List(context.Context, *ListRequest) (*ListRespo
 
 func (UnimplementedAgentHandler) Changes(context.Context, *ChangesRequest) (*ChangesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("lockledger.v1.Agent.Changes is not implemented"))
+}
+
+func (UnimplementedAgentHandler) Statement(context.Context, *StatementRequest) (*StatementResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("lockledger.v1.Agent.Statement is not implemented"))
+}
+
+func (UnimplementedAgentHandler) Job(context.Context, *JobRequest) (*JobResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("lockledger.v1.Agent.Job is not implemented"))
 }
 
 func (UnimplementedAgentHandler) Commit(context.Context, *CommitRequest) (*CommitResponse, error) {

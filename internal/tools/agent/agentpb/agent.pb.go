@@ -1280,6 +1280,317 @@ func (x *Committed) GetPartial() bool {
 	return false
 }
 
+type StatementRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The period includes from_time and not to_time. Without them, it starts with the book and ends with the present.
+	FromTime *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=from_time,json=fromTime,proto3" json:"from_time,omitempty"`
+	ToTime   *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=to_time,json=toTime,proto3" json:"to_time,omitempty"`
+	// The page before's next, or empty for the first page.
+	After []byte `protobuf:"bytes,4,opt,name=after,proto3" json:"after,omitempty"`
+	// Give values as text, where they are UTF-8.
+	Text          bool `protobuf:"varint,5,opt,name=text,proto3" json:"text,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StatementRequest) Reset() {
+	*x = StatementRequest{}
+	mi := &file_lockledger_v1_agent_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StatementRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StatementRequest) ProtoMessage() {}
+
+func (x *StatementRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_lockledger_v1_agent_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StatementRequest.ProtoReflect.Descriptor instead.
+func (*StatementRequest) Descriptor() ([]byte, []int) {
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *StatementRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *StatementRequest) GetFromTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.FromTime
+	}
+	return nil
+}
+
+func (x *StatementRequest) GetToTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ToTime
+	}
+	return nil
+}
+
+func (x *StatementRequest) GetAfter() []byte {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+func (x *StatementRequest) GetText() bool {
+	if x != nil {
+		return x.Text
+	}
+	return false
+}
+
+type StatementResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each has the record's one write. A page ends with the line that takes it over 1 MiB.
+	Lines []*Booked `protobuf:"bytes,1,rep,name=lines,proto3" json:"lines,omitempty"`
+	// Empty on the last page.
+	Next          []byte `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StatementResponse) Reset() {
+	*x = StatementResponse{}
+	mi := &file_lockledger_v1_agent_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StatementResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StatementResponse) ProtoMessage() {}
+
+func (x *StatementResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_lockledger_v1_agent_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StatementResponse.ProtoReflect.Descriptor instead.
+func (*StatementResponse) Descriptor() ([]byte, []int) {
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *StatementResponse) GetLines() []*Booked {
+	if x != nil {
+		return x.Lines
+	}
+	return nil
+}
+
+func (x *StatementResponse) GetNext() []byte {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+type JobRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Once  string                 `protobuf:"bytes,1,opt,name=once,proto3" json:"once,omitempty"`
+	// Give values as text, where they are UTF-8.
+	Text          bool `protobuf:"varint,2,opt,name=text,proto3" json:"text,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JobRequest) Reset() {
+	*x = JobRequest{}
+	mi := &file_lockledger_v1_agent_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JobRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JobRequest) ProtoMessage() {}
+
+func (x *JobRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_lockledger_v1_agent_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JobRequest.ProtoReflect.Descriptor instead.
+func (*JobRequest) Descriptor() ([]byte, []int) {
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *JobRequest) GetOnce() string {
+	if x != nil {
+		return x.Once
+	}
+	return ""
+}
+
+func (x *JobRequest) GetText() bool {
+	if x != nil {
+		return x.Text
+	}
+	return false
+}
+
+type JobResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Job   *Booked                `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
+	// Any uses of the id from before the cluster forgot it, oldest first.
+	Earlier       []*Booked `protobuf:"bytes,2,rep,name=earlier,proto3" json:"earlier,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JobResponse) Reset() {
+	*x = JobResponse{}
+	mi := &file_lockledger_v1_agent_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JobResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JobResponse) ProtoMessage() {}
+
+func (x *JobResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_lockledger_v1_agent_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JobResponse.ProtoReflect.Descriptor instead.
+func (*JobResponse) Descriptor() ([]byte, []int) {
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *JobResponse) GetJob() *Booked {
+	if x != nil {
+		return x.Job
+	}
+	return nil
+}
+
+func (x *JobResponse) GetEarlier() []*Booked {
+	if x != nil {
+		return x.Earlier
+	}
+	return nil
+}
+
+// Booked is a past commit.
+type Booked struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If the witnesses' clocks leave the time in doubt, it is the earliest, or absent if that is unknown, and latest is set.
+	Time   *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=time,proto3" json:"time,omitempty"`
+	Latest *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=latest,proto3" json:"latest,omitempty"`
+	// It has no cursor, and is partial if the book lacks another shard's part.
+	Commit *Committed `protobuf:"bytes,3,opt,name=commit,proto3" json:"commit,omitempty"`
+	// Of a job: "done", "refused", "called off", "failed" or "called off or marked as done".
+	Ending        string `protobuf:"bytes,4,opt,name=ending,proto3" json:"ending,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Booked) Reset() {
+	*x = Booked{}
+	mi := &file_lockledger_v1_agent_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Booked) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Booked) ProtoMessage() {}
+
+func (x *Booked) ProtoReflect() protoreflect.Message {
+	mi := &file_lockledger_v1_agent_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Booked.ProtoReflect.Descriptor instead.
+func (*Booked) Descriptor() ([]byte, []int) {
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Booked) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
+func (x *Booked) GetLatest() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Latest
+	}
+	return nil
+}
+
+func (x *Booked) GetCommit() *Committed {
+	if x != nil {
+		return x.Commit
+	}
+	return nil
+}
+
+func (x *Booked) GetEnding() string {
+	if x != nil {
+		return x.Ending
+	}
+	return ""
+}
+
 type Written struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A name that is not UTF-8 is empty here, and comes as binary_name.
@@ -1296,7 +1607,7 @@ type Written struct {
 
 func (x *Written) Reset() {
 	*x = Written{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[15]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1308,7 +1619,7 @@ func (x *Written) String() string {
 func (*Written) ProtoMessage() {}
 
 func (x *Written) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[15]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1321,7 +1632,7 @@ func (x *Written) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Written.ProtoReflect.Descriptor instead.
 func (*Written) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{15}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Written) GetName() string {
@@ -1372,7 +1683,7 @@ type Value struct {
 
 func (x *Value) Reset() {
 	*x = Value{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[16]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1384,7 +1695,7 @@ func (x *Value) String() string {
 func (*Value) ProtoMessage() {}
 
 func (x *Value) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[16]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1397,7 +1708,7 @@ func (x *Value) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Value.ProtoReflect.Descriptor instead.
 func (*Value) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{16}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Value) GetValue() isValue_Value {
@@ -1453,7 +1764,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[17]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1776,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[17]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +1789,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{17}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CommitRequest) GetGrant() string {
@@ -1517,7 +1828,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[18]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1529,7 +1840,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[18]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1542,7 +1853,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{18}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Write) GetName() string {
@@ -1617,7 +1928,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[19]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1629,7 +1940,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[19]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1642,7 +1953,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{19}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CommitResponse) GetProof() []byte {
@@ -1661,7 +1972,7 @@ type MarkDoneRequest struct {
 
 func (x *MarkDoneRequest) Reset() {
 	*x = MarkDoneRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[20]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1673,7 +1984,7 @@ func (x *MarkDoneRequest) String() string {
 func (*MarkDoneRequest) ProtoMessage() {}
 
 func (x *MarkDoneRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[20]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1686,7 +1997,7 @@ func (x *MarkDoneRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkDoneRequest.ProtoReflect.Descriptor instead.
 func (*MarkDoneRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{20}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *MarkDoneRequest) GetGrant() string {
@@ -1704,7 +2015,7 @@ type MarkDoneResponse struct {
 
 func (x *MarkDoneResponse) Reset() {
 	*x = MarkDoneResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[21]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1716,7 +2027,7 @@ func (x *MarkDoneResponse) String() string {
 func (*MarkDoneResponse) ProtoMessage() {}
 
 func (x *MarkDoneResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[21]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1729,7 +2040,7 @@ func (x *MarkDoneResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkDoneResponse.ProtoReflect.Descriptor instead.
 func (*MarkDoneResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{21}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{26}
 }
 
 type MarkFailedRequest struct {
@@ -1741,7 +2052,7 @@ type MarkFailedRequest struct {
 
 func (x *MarkFailedRequest) Reset() {
 	*x = MarkFailedRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[22]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1753,7 +2064,7 @@ func (x *MarkFailedRequest) String() string {
 func (*MarkFailedRequest) ProtoMessage() {}
 
 func (x *MarkFailedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[22]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1766,7 +2077,7 @@ func (x *MarkFailedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkFailedRequest.ProtoReflect.Descriptor instead.
 func (*MarkFailedRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{22}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *MarkFailedRequest) GetGrant() string {
@@ -1784,7 +2095,7 @@ type MarkFailedResponse struct {
 
 func (x *MarkFailedResponse) Reset() {
 	*x = MarkFailedResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[23]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1796,7 +2107,7 @@ func (x *MarkFailedResponse) String() string {
 func (*MarkFailedResponse) ProtoMessage() {}
 
 func (x *MarkFailedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[23]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1809,7 +2120,7 @@ func (x *MarkFailedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkFailedResponse.ProtoReflect.Descriptor instead.
 func (*MarkFailedResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{23}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{28}
 }
 
 type CallOffRequest struct {
@@ -1824,7 +2135,7 @@ type CallOffRequest struct {
 
 func (x *CallOffRequest) Reset() {
 	*x = CallOffRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[24]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1836,7 +2147,7 @@ func (x *CallOffRequest) String() string {
 func (*CallOffRequest) ProtoMessage() {}
 
 func (x *CallOffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[24]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1849,7 +2160,7 @@ func (x *CallOffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallOffRequest.ProtoReflect.Descriptor instead.
 func (*CallOffRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{24}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CallOffRequest) GetOnce() string {
@@ -1881,7 +2192,7 @@ type CallOffResponse struct {
 
 func (x *CallOffResponse) Reset() {
 	*x = CallOffResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[25]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1893,7 +2204,7 @@ func (x *CallOffResponse) String() string {
 func (*CallOffResponse) ProtoMessage() {}
 
 func (x *CallOffResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[25]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1906,7 +2217,7 @@ func (x *CallOffResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallOffResponse.ProtoReflect.Descriptor instead.
 func (*CallOffResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{25}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{30}
 }
 
 type ReleaseRequest struct {
@@ -1918,7 +2229,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[26]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1930,7 +2241,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[26]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1943,7 +2254,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{26}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ReleaseRequest) GetGrant() string {
@@ -1961,7 +2272,7 @@ type ReleaseResponse struct {
 
 func (x *ReleaseResponse) Reset() {
 	*x = ReleaseResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[27]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1973,7 +2284,7 @@ func (x *ReleaseResponse) String() string {
 func (*ReleaseResponse) ProtoMessage() {}
 
 func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[27]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1986,7 +2297,7 @@ func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{27}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{32}
 }
 
 type RenewRequest struct {
@@ -1998,7 +2309,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[28]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2010,7 +2321,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[28]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2023,7 +2334,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{28}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RenewRequest) GetGrant() string {
@@ -2043,7 +2354,7 @@ type RenewResponse struct {
 
 func (x *RenewResponse) Reset() {
 	*x = RenewResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[29]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2055,7 +2366,7 @@ func (x *RenewResponse) String() string {
 func (*RenewResponse) ProtoMessage() {}
 
 func (x *RenewResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[29]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2068,7 +2379,7 @@ func (x *RenewResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewResponse.ProtoReflect.Descriptor instead.
 func (*RenewResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{29}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RenewResponse) GetValidMs() uint64 {
@@ -2087,7 +2398,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[30]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2099,7 +2410,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[30]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2112,7 +2423,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{30}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *WatchRequest) GetGrant() string {
@@ -2132,7 +2443,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[31]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2144,7 +2455,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[31]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2157,7 +2468,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{31}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *WatchResponse) GetLost() bool {
@@ -2175,7 +2486,7 @@ type StampRequest struct {
 
 func (x *StampRequest) Reset() {
 	*x = StampRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[32]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2187,7 +2498,7 @@ func (x *StampRequest) String() string {
 func (*StampRequest) ProtoMessage() {}
 
 func (x *StampRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[32]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2200,7 +2511,7 @@ func (x *StampRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StampRequest.ProtoReflect.Descriptor instead.
 func (*StampRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{32}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{37}
 }
 
 type StampResponse struct {
@@ -2215,7 +2526,7 @@ type StampResponse struct {
 
 func (x *StampResponse) Reset() {
 	*x = StampResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[33]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2227,7 +2538,7 @@ func (x *StampResponse) String() string {
 func (*StampResponse) ProtoMessage() {}
 
 func (x *StampResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[33]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2240,7 +2551,7 @@ func (x *StampResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StampResponse.ProtoReflect.Descriptor instead.
 func (*StampResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{33}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *StampResponse) GetStamp() string {
@@ -2377,7 +2688,28 @@ const file_lockledger_v1_agent_proto_rawDesc = "" +
 	"\x03ids\x18\x05 \x03(\tR\x03ids\x12\x1d\n" +
 	"\n" +
 	"binary_ids\x18\x06 \x03(\fR\tbinaryIds\x12\x18\n" +
-	"\apartial\x18\a \x01(\bR\apartial\"\xa8\x01\n" +
+	"\apartial\x18\a \x01(\bR\apartial\"\xbe\x01\n" +
+	"\x10StatementRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x127\n" +
+	"\tfrom_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\bfromTime\x123\n" +
+	"\ato_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x06toTime\x12\x14\n" +
+	"\x05after\x18\x04 \x01(\fR\x05after\x12\x12\n" +
+	"\x04text\x18\x05 \x01(\bR\x04text\"T\n" +
+	"\x11StatementResponse\x12+\n" +
+	"\x05lines\x18\x01 \x03(\v2\x15.lockledger.v1.BookedR\x05lines\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\fR\x04next\"4\n" +
+	"\n" +
+	"JobRequest\x12\x12\n" +
+	"\x04once\x18\x01 \x01(\tR\x04once\x12\x12\n" +
+	"\x04text\x18\x02 \x01(\bR\x04text\"g\n" +
+	"\vJobResponse\x12'\n" +
+	"\x03job\x18\x01 \x01(\v2\x15.lockledger.v1.BookedR\x03job\x12/\n" +
+	"\aearlier\x18\x02 \x03(\v2\x15.lockledger.v1.BookedR\aearlier\"\xb6\x01\n" +
+	"\x06Booked\x12.\n" +
+	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x122\n" +
+	"\x06latest\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x06latest\x120\n" +
+	"\x06commit\x18\x03 \x01(\v2\x18.lockledger.v1.CommittedR\x06commit\x12\x16\n" +
+	"\x06ending\x18\x04 \x01(\tR\x06ending\"\xa8\x01\n" +
 	"\aWritten\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
 	"\x03old\x18\x02 \x01(\v2\x14.lockledger.v1.ValueR\x03old\x12&\n" +
@@ -2428,13 +2760,15 @@ const file_lockledger_v1_agent_proto_rawDesc = "" +
 	"\fStampRequest\"<\n" +
 	"\rStampResponse\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\tR\x05stamp\x12\x15\n" +
-	"\x06now_us\x18\x02 \x01(\x04R\x05nowUs2\xa5\a\n" +
+	"\x06now_us\x18\x02 \x01(\x04R\x05nowUs2\xb3\b\n" +
 	"\x05Agent\x12H\n" +
 	"\aAcquire\x12\x1d.lockledger.v1.AcquireRequest\x1a\x1e.lockledger.v1.AcquireResponse\x12<\n" +
 	"\x03Get\x12\x19.lockledger.v1.GetRequest\x1a\x1a.lockledger.v1.GetResponse\x12B\n" +
 	"\x05Apply\x12\x1b.lockledger.v1.ApplyRequest\x1a\x1c.lockledger.v1.ApplyResponse\x12?\n" +
 	"\x04List\x12\x1a.lockledger.v1.ListRequest\x1a\x1b.lockledger.v1.ListResponse\x12H\n" +
-	"\aChanges\x12\x1d.lockledger.v1.ChangesRequest\x1a\x1e.lockledger.v1.ChangesResponse\x12E\n" +
+	"\aChanges\x12\x1d.lockledger.v1.ChangesRequest\x1a\x1e.lockledger.v1.ChangesResponse\x12N\n" +
+	"\tStatement\x12\x1f.lockledger.v1.StatementRequest\x1a .lockledger.v1.StatementResponse\x12<\n" +
+	"\x03Job\x12\x19.lockledger.v1.JobRequest\x1a\x1a.lockledger.v1.JobResponse\x12E\n" +
 	"\x06Commit\x12\x1c.lockledger.v1.CommitRequest\x1a\x1d.lockledger.v1.CommitResponse\x12K\n" +
 	"\bMarkDone\x12\x1e.lockledger.v1.MarkDoneRequest\x1a\x1f.lockledger.v1.MarkDoneResponse\x12Q\n" +
 	"\n" +
@@ -2457,7 +2791,7 @@ func file_lockledger_v1_agent_proto_rawDescGZIP() []byte {
 	return file_lockledger_v1_agent_proto_rawDescData
 }
 
-var file_lockledger_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_lockledger_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_lockledger_v1_agent_proto_goTypes = []any{
 	(*AcquireRequest)(nil),        // 0: lockledger.v1.AcquireRequest
 	(*Moment)(nil),                // 1: lockledger.v1.Moment
@@ -2474,81 +2808,98 @@ var file_lockledger_v1_agent_proto_goTypes = []any{
 	(*ChangesRequest)(nil),        // 12: lockledger.v1.ChangesRequest
 	(*ChangesResponse)(nil),       // 13: lockledger.v1.ChangesResponse
 	(*Committed)(nil),             // 14: lockledger.v1.Committed
-	(*Written)(nil),               // 15: lockledger.v1.Written
-	(*Value)(nil),                 // 16: lockledger.v1.Value
-	(*CommitRequest)(nil),         // 17: lockledger.v1.CommitRequest
-	(*Write)(nil),                 // 18: lockledger.v1.Write
-	(*CommitResponse)(nil),        // 19: lockledger.v1.CommitResponse
-	(*MarkDoneRequest)(nil),       // 20: lockledger.v1.MarkDoneRequest
-	(*MarkDoneResponse)(nil),      // 21: lockledger.v1.MarkDoneResponse
-	(*MarkFailedRequest)(nil),     // 22: lockledger.v1.MarkFailedRequest
-	(*MarkFailedResponse)(nil),    // 23: lockledger.v1.MarkFailedResponse
-	(*CallOffRequest)(nil),        // 24: lockledger.v1.CallOffRequest
-	(*CallOffResponse)(nil),       // 25: lockledger.v1.CallOffResponse
-	(*ReleaseRequest)(nil),        // 26: lockledger.v1.ReleaseRequest
-	(*ReleaseResponse)(nil),       // 27: lockledger.v1.ReleaseResponse
-	(*RenewRequest)(nil),          // 28: lockledger.v1.RenewRequest
-	(*RenewResponse)(nil),         // 29: lockledger.v1.RenewResponse
-	(*WatchRequest)(nil),          // 30: lockledger.v1.WatchRequest
-	(*WatchResponse)(nil),         // 31: lockledger.v1.WatchResponse
-	(*StampRequest)(nil),          // 32: lockledger.v1.StampRequest
-	(*StampResponse)(nil),         // 33: lockledger.v1.StampResponse
-	nil,                           // 34: lockledger.v1.AcquireResponse.RecordsEntry
-	nil,                           // 35: lockledger.v1.GetResponse.RecordsEntry
-	nil,                           // 36: lockledger.v1.ApplyResponse.RecordsEntry
-	(*timestamppb.Timestamp)(nil), // 37: google.protobuf.Timestamp
+	(*StatementRequest)(nil),      // 15: lockledger.v1.StatementRequest
+	(*StatementResponse)(nil),     // 16: lockledger.v1.StatementResponse
+	(*JobRequest)(nil),            // 17: lockledger.v1.JobRequest
+	(*JobResponse)(nil),           // 18: lockledger.v1.JobResponse
+	(*Booked)(nil),                // 19: lockledger.v1.Booked
+	(*Written)(nil),               // 20: lockledger.v1.Written
+	(*Value)(nil),                 // 21: lockledger.v1.Value
+	(*CommitRequest)(nil),         // 22: lockledger.v1.CommitRequest
+	(*Write)(nil),                 // 23: lockledger.v1.Write
+	(*CommitResponse)(nil),        // 24: lockledger.v1.CommitResponse
+	(*MarkDoneRequest)(nil),       // 25: lockledger.v1.MarkDoneRequest
+	(*MarkDoneResponse)(nil),      // 26: lockledger.v1.MarkDoneResponse
+	(*MarkFailedRequest)(nil),     // 27: lockledger.v1.MarkFailedRequest
+	(*MarkFailedResponse)(nil),    // 28: lockledger.v1.MarkFailedResponse
+	(*CallOffRequest)(nil),        // 29: lockledger.v1.CallOffRequest
+	(*CallOffResponse)(nil),       // 30: lockledger.v1.CallOffResponse
+	(*ReleaseRequest)(nil),        // 31: lockledger.v1.ReleaseRequest
+	(*ReleaseResponse)(nil),       // 32: lockledger.v1.ReleaseResponse
+	(*RenewRequest)(nil),          // 33: lockledger.v1.RenewRequest
+	(*RenewResponse)(nil),         // 34: lockledger.v1.RenewResponse
+	(*WatchRequest)(nil),          // 35: lockledger.v1.WatchRequest
+	(*WatchResponse)(nil),         // 36: lockledger.v1.WatchResponse
+	(*StampRequest)(nil),          // 37: lockledger.v1.StampRequest
+	(*StampResponse)(nil),         // 38: lockledger.v1.StampResponse
+	nil,                           // 39: lockledger.v1.AcquireResponse.RecordsEntry
+	nil,                           // 40: lockledger.v1.GetResponse.RecordsEntry
+	nil,                           // 41: lockledger.v1.ApplyResponse.RecordsEntry
+	(*timestamppb.Timestamp)(nil), // 42: google.protobuf.Timestamp
 }
 var file_lockledger_v1_agent_proto_depIdxs = []int32{
 	1,  // 0: lockledger.v1.AcquireRequest.first_tried:type_name -> lockledger.v1.Moment
-	37, // 1: lockledger.v1.AcquireRequest.issued:type_name -> google.protobuf.Timestamp
-	34, // 2: lockledger.v1.AcquireResponse.records:type_name -> lockledger.v1.AcquireResponse.RecordsEntry
-	35, // 3: lockledger.v1.GetResponse.records:type_name -> lockledger.v1.GetResponse.RecordsEntry
+	42, // 1: lockledger.v1.AcquireRequest.issued:type_name -> google.protobuf.Timestamp
+	39, // 2: lockledger.v1.AcquireResponse.records:type_name -> lockledger.v1.AcquireResponse.RecordsEntry
+	40, // 3: lockledger.v1.GetResponse.records:type_name -> lockledger.v1.GetResponse.RecordsEntry
 	7,  // 4: lockledger.v1.ApplyRequest.changes:type_name -> lockledger.v1.Change
 	1,  // 5: lockledger.v1.ApplyRequest.first_tried:type_name -> lockledger.v1.Moment
-	37, // 6: lockledger.v1.ApplyRequest.issued:type_name -> google.protobuf.Timestamp
-	36, // 7: lockledger.v1.ApplyResponse.records:type_name -> lockledger.v1.ApplyResponse.RecordsEntry
+	42, // 6: lockledger.v1.ApplyRequest.issued:type_name -> google.protobuf.Timestamp
+	41, // 7: lockledger.v1.ApplyResponse.records:type_name -> lockledger.v1.ApplyResponse.RecordsEntry
 	3,  // 8: lockledger.v1.Unmet.record:type_name -> lockledger.v1.Record
 	14, // 9: lockledger.v1.ChangesResponse.commits:type_name -> lockledger.v1.Committed
-	15, // 10: lockledger.v1.Committed.writes:type_name -> lockledger.v1.Written
-	16, // 11: lockledger.v1.Written.old:type_name -> lockledger.v1.Value
-	16, // 12: lockledger.v1.Written.new:type_name -> lockledger.v1.Value
-	18, // 13: lockledger.v1.CommitRequest.writes:type_name -> lockledger.v1.Write
-	1,  // 14: lockledger.v1.CallOffRequest.first_tried:type_name -> lockledger.v1.Moment
-	37, // 15: lockledger.v1.CallOffRequest.issued:type_name -> google.protobuf.Timestamp
-	3,  // 16: lockledger.v1.AcquireResponse.RecordsEntry.value:type_name -> lockledger.v1.Record
-	3,  // 17: lockledger.v1.GetResponse.RecordsEntry.value:type_name -> lockledger.v1.Record
-	3,  // 18: lockledger.v1.ApplyResponse.RecordsEntry.value:type_name -> lockledger.v1.Record
-	0,  // 19: lockledger.v1.Agent.Acquire:input_type -> lockledger.v1.AcquireRequest
-	4,  // 20: lockledger.v1.Agent.Get:input_type -> lockledger.v1.GetRequest
-	6,  // 21: lockledger.v1.Agent.Apply:input_type -> lockledger.v1.ApplyRequest
-	10, // 22: lockledger.v1.Agent.List:input_type -> lockledger.v1.ListRequest
-	12, // 23: lockledger.v1.Agent.Changes:input_type -> lockledger.v1.ChangesRequest
-	17, // 24: lockledger.v1.Agent.Commit:input_type -> lockledger.v1.CommitRequest
-	20, // 25: lockledger.v1.Agent.MarkDone:input_type -> lockledger.v1.MarkDoneRequest
-	22, // 26: lockledger.v1.Agent.MarkFailed:input_type -> lockledger.v1.MarkFailedRequest
-	24, // 27: lockledger.v1.Agent.CallOff:input_type -> lockledger.v1.CallOffRequest
-	26, // 28: lockledger.v1.Agent.Release:input_type -> lockledger.v1.ReleaseRequest
-	28, // 29: lockledger.v1.Agent.Renew:input_type -> lockledger.v1.RenewRequest
-	30, // 30: lockledger.v1.Agent.Watch:input_type -> lockledger.v1.WatchRequest
-	32, // 31: lockledger.v1.Agent.Stamp:input_type -> lockledger.v1.StampRequest
-	2,  // 32: lockledger.v1.Agent.Acquire:output_type -> lockledger.v1.AcquireResponse
-	5,  // 33: lockledger.v1.Agent.Get:output_type -> lockledger.v1.GetResponse
-	8,  // 34: lockledger.v1.Agent.Apply:output_type -> lockledger.v1.ApplyResponse
-	11, // 35: lockledger.v1.Agent.List:output_type -> lockledger.v1.ListResponse
-	13, // 36: lockledger.v1.Agent.Changes:output_type -> lockledger.v1.ChangesResponse
-	19, // 37: lockledger.v1.Agent.Commit:output_type -> lockledger.v1.CommitResponse
-	21, // 38: lockledger.v1.Agent.MarkDone:output_type -> lockledger.v1.MarkDoneResponse
-	23, // 39: lockledger.v1.Agent.MarkFailed:output_type -> lockledger.v1.MarkFailedResponse
-	25, // 40: lockledger.v1.Agent.CallOff:output_type -> lockledger.v1.CallOffResponse
-	27, // 41: lockledger.v1.Agent.Release:output_type -> lockledger.v1.ReleaseResponse
-	29, // 42: lockledger.v1.Agent.Renew:output_type -> lockledger.v1.RenewResponse
-	31, // 43: lockledger.v1.Agent.Watch:output_type -> lockledger.v1.WatchResponse
-	33, // 44: lockledger.v1.Agent.Stamp:output_type -> lockledger.v1.StampResponse
-	32, // [32:45] is the sub-list for method output_type
-	19, // [19:32] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	20, // 10: lockledger.v1.Committed.writes:type_name -> lockledger.v1.Written
+	42, // 11: lockledger.v1.StatementRequest.from_time:type_name -> google.protobuf.Timestamp
+	42, // 12: lockledger.v1.StatementRequest.to_time:type_name -> google.protobuf.Timestamp
+	19, // 13: lockledger.v1.StatementResponse.lines:type_name -> lockledger.v1.Booked
+	19, // 14: lockledger.v1.JobResponse.job:type_name -> lockledger.v1.Booked
+	19, // 15: lockledger.v1.JobResponse.earlier:type_name -> lockledger.v1.Booked
+	42, // 16: lockledger.v1.Booked.time:type_name -> google.protobuf.Timestamp
+	42, // 17: lockledger.v1.Booked.latest:type_name -> google.protobuf.Timestamp
+	14, // 18: lockledger.v1.Booked.commit:type_name -> lockledger.v1.Committed
+	21, // 19: lockledger.v1.Written.old:type_name -> lockledger.v1.Value
+	21, // 20: lockledger.v1.Written.new:type_name -> lockledger.v1.Value
+	23, // 21: lockledger.v1.CommitRequest.writes:type_name -> lockledger.v1.Write
+	1,  // 22: lockledger.v1.CallOffRequest.first_tried:type_name -> lockledger.v1.Moment
+	42, // 23: lockledger.v1.CallOffRequest.issued:type_name -> google.protobuf.Timestamp
+	3,  // 24: lockledger.v1.AcquireResponse.RecordsEntry.value:type_name -> lockledger.v1.Record
+	3,  // 25: lockledger.v1.GetResponse.RecordsEntry.value:type_name -> lockledger.v1.Record
+	3,  // 26: lockledger.v1.ApplyResponse.RecordsEntry.value:type_name -> lockledger.v1.Record
+	0,  // 27: lockledger.v1.Agent.Acquire:input_type -> lockledger.v1.AcquireRequest
+	4,  // 28: lockledger.v1.Agent.Get:input_type -> lockledger.v1.GetRequest
+	6,  // 29: lockledger.v1.Agent.Apply:input_type -> lockledger.v1.ApplyRequest
+	10, // 30: lockledger.v1.Agent.List:input_type -> lockledger.v1.ListRequest
+	12, // 31: lockledger.v1.Agent.Changes:input_type -> lockledger.v1.ChangesRequest
+	15, // 32: lockledger.v1.Agent.Statement:input_type -> lockledger.v1.StatementRequest
+	17, // 33: lockledger.v1.Agent.Job:input_type -> lockledger.v1.JobRequest
+	22, // 34: lockledger.v1.Agent.Commit:input_type -> lockledger.v1.CommitRequest
+	25, // 35: lockledger.v1.Agent.MarkDone:input_type -> lockledger.v1.MarkDoneRequest
+	27, // 36: lockledger.v1.Agent.MarkFailed:input_type -> lockledger.v1.MarkFailedRequest
+	29, // 37: lockledger.v1.Agent.CallOff:input_type -> lockledger.v1.CallOffRequest
+	31, // 38: lockledger.v1.Agent.Release:input_type -> lockledger.v1.ReleaseRequest
+	33, // 39: lockledger.v1.Agent.Renew:input_type -> lockledger.v1.RenewRequest
+	35, // 40: lockledger.v1.Agent.Watch:input_type -> lockledger.v1.WatchRequest
+	37, // 41: lockledger.v1.Agent.Stamp:input_type -> lockledger.v1.StampRequest
+	2,  // 42: lockledger.v1.Agent.Acquire:output_type -> lockledger.v1.AcquireResponse
+	5,  // 43: lockledger.v1.Agent.Get:output_type -> lockledger.v1.GetResponse
+	8,  // 44: lockledger.v1.Agent.Apply:output_type -> lockledger.v1.ApplyResponse
+	11, // 45: lockledger.v1.Agent.List:output_type -> lockledger.v1.ListResponse
+	13, // 46: lockledger.v1.Agent.Changes:output_type -> lockledger.v1.ChangesResponse
+	16, // 47: lockledger.v1.Agent.Statement:output_type -> lockledger.v1.StatementResponse
+	18, // 48: lockledger.v1.Agent.Job:output_type -> lockledger.v1.JobResponse
+	24, // 49: lockledger.v1.Agent.Commit:output_type -> lockledger.v1.CommitResponse
+	26, // 50: lockledger.v1.Agent.MarkDone:output_type -> lockledger.v1.MarkDoneResponse
+	28, // 51: lockledger.v1.Agent.MarkFailed:output_type -> lockledger.v1.MarkFailedResponse
+	30, // 52: lockledger.v1.Agent.CallOff:output_type -> lockledger.v1.CallOffResponse
+	32, // 53: lockledger.v1.Agent.Release:output_type -> lockledger.v1.ReleaseResponse
+	34, // 54: lockledger.v1.Agent.Renew:output_type -> lockledger.v1.RenewResponse
+	36, // 55: lockledger.v1.Agent.Watch:output_type -> lockledger.v1.WatchResponse
+	38, // 56: lockledger.v1.Agent.Stamp:output_type -> lockledger.v1.StampResponse
+	42, // [42:57] is the sub-list for method output_type
+	27, // [27:42] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_lockledger_v1_agent_proto_init() }
@@ -2571,23 +2922,23 @@ func file_lockledger_v1_agent_proto_init() {
 		(*Change_Delete)(nil),
 	}
 	file_lockledger_v1_agent_proto_msgTypes[8].OneofWrappers = []any{}
-	file_lockledger_v1_agent_proto_msgTypes[16].OneofWrappers = []any{
+	file_lockledger_v1_agent_proto_msgTypes[21].OneofWrappers = []any{
 		(*Value_Bytes)(nil),
 		(*Value_Text)(nil),
 	}
-	file_lockledger_v1_agent_proto_msgTypes[18].OneofWrappers = []any{
+	file_lockledger_v1_agent_proto_msgTypes[23].OneofWrappers = []any{
 		(*Write_Bytes)(nil),
 		(*Write_Text)(nil),
 		(*Write_Delete)(nil),
 	}
-	file_lockledger_v1_agent_proto_msgTypes[19].OneofWrappers = []any{}
+	file_lockledger_v1_agent_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lockledger_v1_agent_proto_rawDesc), len(file_lockledger_v1_agent_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   37,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
