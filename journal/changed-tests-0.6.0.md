@@ -51,3 +51,4 @@ A test that is wrong may be replaced only by one as strict, and someone who did 
 | `TestNoWeatherGivesABatchAWrongDate` | With a drifting clock, a range may be wider than 100 ms by the time since the last certificate. | As strict about wrong dates. **The limit on doubt is weaker in that one climate:** the log cannot show that a clock is slow by only 110 to 150 ms, and seed 25 has four such batches. |
 | `TestALaggingWitnessThatHasSignedMisdatesNoBatch` | It builds stretches, with the slow certificate logged and not, and is no longer expected to fail. | Stricter. It checks every batch, with no slack, and fails under the old rule. |
 | `TestAnExhibitDatesNoCertificateBeforeItsMajoritySigned`, `TestAMakerCannotTakeOutAStepsTime`, `TestWithOneShardAMakerCannotWithholdATime` | Where one witness's time is far from the others', or missing, they want the exact range in place of one time. | Right, since [a wrong clock could have given that time](bugs/exhibit-blames-provider-for-witnesses.md#the-second-fix-agreement-proves-nothing). |
+| The drill's impatient calls, which have up to 8 ms | One that its client refuses for want of time counts as cancelled, like one whose deadline has passed. | Right, since both errors are `DeadlineExceeded`, and the worker asked for that. At 120,000 grants a second such refusals failed scenarios with no fault to blame. **Weaker** in that a needless refusal of such a call goes unseen. Calls with no deadline count as before. |

@@ -48,7 +48,7 @@ func (h *localHand) acquire(ctx context.Context, job *history.Job, try bool, can
 		job.Answer = history.AlreadyCommitted
 	case try && errors.Is(err, lockledger.ErrBusy):
 		job.Answer = history.Busy
-	case cancelAfter > 0 && ctx.Err() != nil:
+	case gaveUp(ctx, cancelAfter, err):
 		job.Answer = history.Cancelled
 	default:
 		job.Answer = history.Refused

@@ -151,12 +151,18 @@ func (w *worker) call(p plan, steps func(*history.Job) []lockledger.Step) {
 		job.Answer = history.StillUnmet
 	case p.once != 0 && errors.Is(err, lockledger.ErrAlreadyCommitted):
 		job.Answer = history.AlreadyCommitted
-	case p.cancelAfter > 0 && ctx.Err() != nil:
+	case gaveUp(ctx, p.cancelAfter, err):
 		job.Answer = history.Cancelled
 	default:
 		w.count(err)
 		w.rest(backoff)
 	}
+}
+
+// gaveUp reports whether a call has run out of the time that its worker gave it. One that was meant to may be told so
+// a few milliseconds early, by a client that sees it coming.
+func gaveUp(ctx context.Context, patience time.Duration, err error) bool {
+	return patience > 0 && (ctx.Err() != nil || patience <= impatience && errors.Is(err, context.DeadlineExceeded))
 }
 
 // withPatience is for a call that gives up after d, unless that is zero.

@@ -59,7 +59,7 @@ func (w *worker) update(p plan) {
 		job.Answer, job.End = history.Granted, history.Released
 	case p.once != 0 && errors.Is(err, lockledger.ErrAlreadyCommitted):
 		job.Answer, job.End = history.AlreadyCommitted, history.CommitUnknown // it may have found its own first attempt
-	case p.cancelAfter > 0 && ctx.Err() != nil:
+	case gaveUp(ctx, p.cancelAfter, err):
 		job.Answer = history.Cancelled
 	default:
 		w.count(err)
