@@ -11,7 +11,7 @@ import (
 // This file refuses the calls that an overloaded session could not finish, before they cost anything. Left to wait for their
 // deadlines, they would take the process's memory and cores from the calls that can finish, and from the renewals.
 //
-// No call is refused until one with about as much time has given up unsent, or the process's unsent calls have grown very many. So a mere pause fails no call.
+// No call is refused until one with about as much time has given up unsent or is bound to fail, or the process's unsent calls have grown very many. So a mere pause fails no call.
 // Either counts only while answers keep coming. An outage has no answers, so the calls that pile up in one start no refusals.
 
 // ErrOverloaded ends a call that has not been sent, before its deadline.
@@ -147,6 +147,10 @@ type shedding struct{ until, upTo time.Duration }
 
 func (s *Session) sheds() bool { return s.now < s.outbox.shedding.until }
 
+func (s *Session) mayShed(r *Request) bool {
+	return s.sheds() && r.Deadline != 0 && r.Deadline-r.called <= s.outbox.shedding.upTo && !s.Stalled()
+}
+
 // failsAt reports whether calls are failing that have no time for rounds so long.
 func (s *Session) failsAt(round time.Duration) bool {
 	upTo := s.outbox.shedding.upTo
@@ -159,16 +163,37 @@ func (s *Session) gaveUp(r *Request) {
 	s.noteFailure(r)
 }
 
-// noteFailure is given a call whose time has run out in the outbox. That shows an overload if the window was full for all of its time, and answers kept coming.
+// noteFailure is given a call whose time has run out in the outbox.
 func (s *Session) noteFailure(r *Request) {
-	waited := r.made.until(s.now)
+	if waited, overloaded := s.waitOf(r); overloaded {
+		s.shedLike(waited)
+	}
+}
+
+// foreseeFailure is given each request that leaves its queue. One that has no time left for a job's two rounds behind a standing
+// queue is as good as failed. Until its deadline showed that, the servers would work only for such requests.
+func (s *Session) foreseeFailure(r *Request) {
+	if r.finished || r.Deadline == 0 || !s.rounds.queueStands(s.now) || r.Deadline-s.now >= 2*s.rounds.lasting() {
+		return
+	}
+	if waited, overloaded := s.waitOf(r); overloaded {
+		s.shedLike(waited + max(r.Deadline-s.now, 0))
+	}
+}
+
+// waitOf returns how long a call has waited. That shows an overload if the window was full for all of that time, and answers kept coming.
+func (s *Session) waitOf(r *Request) (waited time.Duration, overloaded bool) {
+	waited = r.made.until(s.now)
 	if r.Rounds != nil && r.Rounds.Began != 0 {
 		waited = s.now - r.Rounds.Began
 	}
-	if r.made != 0 && waited >= brief && s.outbox.door.fullFor(waited, s.now) && !s.outbox.silence.explains(waited, s.now) {
-		s.goOnShedding()
-		s.outbox.shedding.upTo = max(s.outbox.shedding.upTo, waited+waited/4)
-	}
+	return waited, r.made != 0 && waited >= brief && s.outbox.door.fullFor(waited, s.now) && !s.outbox.silence.explains(waited, s.now)
+}
+
+// shedLike lets the session refuse calls that have about so much time, or less.
+func (s *Session) shedLike(had time.Duration) {
+	s.goOnShedding()
+	s.outbox.shedding.upTo = max(s.outbox.shedding.upTo, had+had/4)
 }
 
 func (s *Session) goOnShedding() {

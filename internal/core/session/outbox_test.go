@@ -8,6 +8,7 @@ import (
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
 // Rounds take 60 ms, so a request with 250 ms is hurried. Every tenth is a write.
@@ -107,6 +108,65 @@ func TestAWriteThatHasWaitedForCreditIsRefusedOnlyIfItHasADeadline(t *testing.T)
 		s.now += longestUnplaced
 		if s.pack(); r.finished != bounded || r.framed == bounded {
 			t.Errorf("with a deadline: %v. It is refused: %v, and framed: %v", bounded, r.finished, r.framed)
+		}
+	}
+}
+
+func TestWhichLateCommitsAreRefused(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		left                  time.Duration
+		calm, hasID, unwanted bool
+	}{
+		"one that is too late":                 {left: 100 * ms, unwanted: true},
+		"one that has the time":                {left: 300 * ms},
+		"one whose job may have acted":         {left: 100 * ms, hasID: true},
+		"one while no other call is giving up": {left: 100 * ms, calm: true},
+	} {
+		s := waiting(cluster.Generate(1, 3, 1, 1))
+		var holders [2]Request
+		for i := range holders {
+			holders[i] = Request{Op: OpOf(lt.Acquire(0, lock.Exclusive, "a")), Watcher: deaf{}, Deadline: s.now + c.left}
+			s.Submit(&holders[i])
+		}
+		s.frame(s.pack())
+		for i := range holders {
+			s.Commit(&holders[i], []wire.Write{{Value: make([]byte, firstCredit)}})
+		}
+		if s.rounds.write = 100 * ms; !c.calm {
+			s.shedLike(time.Second)
+		}
+		first := &holders[0]
+		if c.hasID {
+			first.IDs = new(IDs)
+		}
+		if s.pack(); first.finished != c.unwanted || (first.closing == wire.Release) != c.unwanted {
+			t.Errorf("%s: it has ended: %v, and leaves as %v", name, first.finished, first.closing)
+		}
+	}
+}
+
+func TestRefusalsBeginOnceAStandingQueueLeavesARequestNoTime(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		lateFor, waited, left time.Duration
+		want                  bool
+	}{
+		"behind a queue":           {100 * ms, 100 * ms, 150 * ms, true},
+		"with time for two rounds": {100 * ms, 100 * ms, 250 * ms, false},
+		"just after a pause":       {ms, 100 * ms, 150 * ms, false},
+		"without having waited":    {100 * ms, 0, 150 * ms, false},
+	} {
+		s := waiting(cluster.Generate(1, 3, 1, 1))
+		s.now += time.Second
+		s.Submit(&Request{Op: OpOf(lt.Acquire(0, lock.Shared, "a")), Watcher: deaf{}, Deadline: s.now + c.waited + c.left})
+		s.dateCalls()
+		s.outbox.door.fullSince.Store(int64(s.now - ms))
+		s.now += c.waited
+		s.outbox.silence.answered = s.now
+		s.rounds = rounds{base: 5 * ms, latest: [3]time.Duration{100 * ms, 100 * ms, 100 * ms}, longSince: s.now - c.lateFor}
+		if s.pack(); s.sheds() != c.want {
+			t.Errorf("%s: it refuses calls: %v", name, s.sheds())
 		}
 	}
 }

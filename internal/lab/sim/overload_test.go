@@ -211,6 +211,17 @@ func TestOverloadShedsCostlyWrites(t *testing.T) {
 	}
 }
 
+// Commits that wait for credit leave in order. These seeds had each leave just too late, for seconds on end.
+func TestCommitsThatAreTooLateKeepNoOthersFromTheLink(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{2, 6} {
+		s := seededSurge(t, seed, 16, 400_000)
+		s.value, s.deadline = strings.Repeat("x", 16_000), 2*time.Second
+		s.warm(1000)
+		s.bear(t, overload{1700, 3, 8}, 100)
+	}
+}
+
 // A collapse can spare most seeds.
 func TestOverloadOnVeryThinLinks(t *testing.T) {
 	t.Parallel()
