@@ -103,6 +103,7 @@ func (s *Session) offer(requests []*Request) {
 		if e := r.early(); r.wantsReceipt() && r.framed && r.closing == 0 && r.completeOffer() {
 			r.stopWanting()
 			r.offered, e.basis = true, r.basisOf(e.offer)
+			s.outbox.wave.offered()
 			r.earlyWatcher().Offered(e.offer)
 		}
 	}

@@ -68,7 +68,7 @@ func TestHowLongABusySessionGathers(t *testing.T) {
 		handOff bool
 		want    time.Duration
 	}{
-		"after a small frame":            {7 * ms, 20, false, ms},
+		"after a small frame":            {6 * ms, 20, false, 1500 * time.Microsecond},
 		"after a large one":              {8 * ms, 1000, false, ms / 2},
 		"for a commit that others await": {8 * ms, 20, true, ms / 2},
 		"on a long path":                 {64 * ms, 20, false, 4 * ms},
@@ -89,6 +89,46 @@ func TestHowLongABusySessionGathers(t *testing.T) {
 		s.Commit(holder, nil)
 		if due, _ := s.due(); due-s.now != c.want {
 			t.Errorf("%s: %v, want %v", name, due-s.now, c.want)
+		}
+	}
+}
+
+func TestAFrameFollowsTheCallersThatADeliveryHasWoken(t *testing.T) {
+	for _, verb := range []wire.Verb{wire.Acquire, wire.Get} {
+		s := waiting(cluster.Generate(1, 3, 1, 1))
+		s.outbox.pacer.Finished(0, 8*time.Millisecond)
+		s.trustTo(time.Hour)
+		call := func() *Request {
+			r := &Request{Op: OpOf(lt.Acquire(0, lock.Shared, "a")), Watcher: deaf{}}
+			r.Op.Verb = verb
+			s.Submit(r)
+			return r
+		}
+		var woken []*Request
+		for range 20 {
+			woken = append(woken, call())
+		}
+		s.frame(s.pack())
+		s.now += time.Millisecond
+		for _, r := range woken {
+			if r.held = 1; verb == wire.Get {
+				r.closed = 1
+			}
+		}
+		s.tellAll(slices.Clone(woken))
+		for i, r := range woken {
+			due, _ := s.due()
+			if _, _, calls := s.GathersUntil(); due <= s.now || calls != len(woken)-i {
+				t.Fatalf("after %d of the callers of %v, the frame is due in %v, and %d calls start a turn", i, verb, due-s.now, calls)
+			}
+			if verb == wire.Get {
+				call()
+			} else {
+				s.Release(r)
+			}
+		}
+		if due, _ := s.due(); due > s.now {
+			t.Errorf("after all callers of %v, the frame still waits for %v", verb, due-s.now)
 		}
 	}
 }
@@ -220,7 +260,8 @@ func TestOnlyABusySessionsWritesWaitForItsNextTurn(t *testing.T) {
 	}{
 		"a busy session":                 {last: 20, reads: 1, left: true},
 		"a quiet one":                    {last: 2, reads: 20},
-		"with nothing to send":           {last: 20},
+		"with nothing to send":           {last: 20, left: true},
+		"a quiet one with nothing":       {last: 2},
 		"behind reads that have no room": {last: 20, reads: 20, windowFull: true},
 	} {
 		log := lt.New(t, cluster.Generate(1, 3, 1, 1))
@@ -238,7 +279,7 @@ func TestOnlyABusySessionsWritesWaitForItsNextTurn(t *testing.T) {
 			s.open[reads] = s.outbox.window.size
 		}
 		s.stepOutbox()
-		if _, until := s.GathersUntil(); until > s.now != c.left || until > s.now+longestGather {
+		if _, until, _ := s.GathersUntil(); until > s.now != c.left || until > s.now+longestGather {
 			t.Errorf("%s: a write is left until %v", name, until)
 		}
 	}

@@ -243,10 +243,10 @@ func TestFailStopsTheCoreAtOnce(t *testing.T) {
 // gatherer could send nothing before until.
 type gatherer struct{ until, heavy time.Duration }
 
-func (*gatherer) Receive(core.Peer, wire.Message)              {}
-func (*gatherer) Disconnected(core.Peer)                       {}
-func (*gatherer) Step() time.Duration                          { return never }
-func (g *gatherer) GathersUntil() (light, heavy time.Duration) { return g.until, g.heavy }
+func (*gatherer) Receive(core.Peer, wire.Message)                         {}
+func (*gatherer) Disconnected(core.Peer)                                  {}
+func (*gatherer) Step() time.Duration                                     { return never }
+func (g *gatherer) GathersUntil() (light, heavy time.Duration, calls int) { return g.until, g.heavy, 0 }
 
 func TestWorkThatIsLeftRunsInOrderAtTheNextTurn(t *testing.T) {
 	s, g := New(newNetwork(t).Client(cluster.Worker, 0), nil), new(gatherer)
@@ -292,6 +292,28 @@ func TestEachKindOfWorkIsLeftOnlyUntilItsOwnTime(t *testing.T) {
 			if in.put(event{task: Func(func() {})}, false, u); left != (in.holder == nobody) {
 				t.Errorf("quiet until %v, urge %d gives the turn to holder %d", until, u, in.holder)
 			}
+		}
+	}
+}
+
+func TestLeftWorkStartsATurnOnceEnoughWaits(t *testing.T) {
+	for _, duringTheTurn := range []int{0, 2, 3} {
+		var in inbox
+		in.init()
+		for n := range 3 {
+			if n == duringTheTurn {
+				in.leave(false, quiet{light: never, calls: 3})
+			}
+			if n >= duringTheTurn && in.holder != nobody {
+				t.Errorf("%d of 3 calls start a turn, of which %d came during the last", n, duringTheTurn)
+			}
+			in.put(event{task: Func(func() {})}, false, ifDue)
+		}
+		if duringTheTurn == 3 {
+			in.leave(false, quiet{light: never, calls: 3})
+		}
+		if in.holder != owner {
+			t.Errorf("3 calls start no turn, of which %d came during the last", duringTheTurn)
 		}
 	}
 }
