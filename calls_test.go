@@ -67,7 +67,6 @@ func benchmarkCall(b *testing.B, c *lockledger.Client, call call) {
 	const callers = 2000
 	var ready, done sync.WaitGroup
 	var begun atomic.Int64
-	stack := []metrics.Sample{{Name: "/gc/scan/stack:bytes"}}
 	start := make(chan struct{})
 	ready.Add(callers)
 	for i := range callers {
@@ -91,9 +90,8 @@ func benchmarkCall(b *testing.B, c *lockledger.Client, call call) {
 	b.ResetTimer()
 	close(start)
 	done.Wait()
-	metrics.Read(stack)
 	b.ReportMetric(float64(processorTime(b)-before)/float64(b.N), "cpu-ns/op")
-	b.ReportMetric(float64(stack[0].Value.Uint64())/callers, "stack-B/caller")
+	reportStacks(b, callers)
 }
 
 func processorTime(b *testing.B) time.Duration {
@@ -102,4 +100,45 @@ func processorTime(b *testing.B) time.Duration {
 		b.Fatal(err)
 	}
 	return time.Duration(u.Utime.Nano() + u.Stime.Nano())
+}
+
+// BenchmarkCollection reports what a caller that waits in Acquire adds to each of its program's garbage collections.
+func BenchmarkCollection(b *testing.B) {
+	const callers = 25_000
+	c, err := lockledger.Open(b.Context(), "cluster/worker")
+	if err != nil {
+		b.Fatal(err)
+	}
+	var started, done sync.WaitGroup
+	defer done.Wait()
+	defer c.Close()
+	if _, err := c.Acquire(b.Context(), lockledger.Exclusive("calls/held")); err != nil {
+		b.Fatal(err)
+	}
+	started.Add(callers)
+	for range callers {
+		done.Go(func() {
+			ctx, cancel := context.WithCancel(b.Context())
+			defer cancel()
+			started.Done()
+			_, _ = c.Acquire(ctx, lockledger.Shared("calls/held")) // until Close
+		})
+	}
+	started.Wait()
+	if err := c.Shard(0).Ping(b.Context()); err != nil { // it is sent after theirs
+		b.Fatal(err)
+	}
+	before := processorTime(b)
+	for b.Loop() {
+		runtime.GC()
+	}
+	b.ReportMetric(float64(processorTime(b)-before)/float64(b.N)/callers, "cpu-ns/caller")
+	reportStacks(b, callers)
+}
+
+// reportStacks gives the bytes that the last collection scanned.
+func reportStacks(b *testing.B, callers float64) {
+	stack := []metrics.Sample{{Name: "/gc/scan/stack:bytes"}}
+	metrics.Read(stack)
+	b.ReportMetric(float64(stack[0].Value.Uint64())/callers, "stack-B/caller")
 }
