@@ -115,7 +115,7 @@ func (s *Session) noteSaturation(round time.Duration) {
 			d.backlog = o.waiting()
 		}
 	}
-	o.silence.end(s.now)
+	o.silence.end(s.now, s.rounds.lasting())
 	o.saturated = s.rounds.queues(min(round, o.pacer.Round())) && (o.saturated || o.crowded && o.window.late)
 	if o.crowded || len(o.heavy) > 0 {
 		d.fullSince.CompareAndSwap(0, int64(s.now))
@@ -130,8 +130,9 @@ type silence struct {
 	length, ended time.Duration // of the longest, until as much time has passed again
 }
 
-func (q *silence) end(now time.Duration) {
-	if length := now - q.answered; length > q.length-(now-q.ended) {
+// end is given the usual round. Behind a queue that grows, answers can be two of those apart without any outage.
+func (q *silence) end(now, round time.Duration) {
+	if length := now - q.answered; length > max(2*round, q.length-(now-q.ended)) {
 		q.length, q.ended = length, now
 	}
 	q.answered = now
@@ -163,31 +164,35 @@ func (s *Session) gaveUp(r *Request) {
 	s.noteFailure(r)
 }
 
-// noteFailure is given a call whose time has run out in the outbox.
+// noteFailure is given a call whose time has run out in the outbox. That shows an overload if the window was full for all of its time, and answers kept coming.
 func (s *Session) noteFailure(r *Request) {
-	if waited, overloaded := s.waitOf(r); overloaded {
+	if waited := s.waitedAmidAnswers(r); waited >= brief && s.outbox.door.fullFor(waited, s.now) {
 		s.shedLike(waited)
 	}
 }
 
-// foreseeFailure is given each request that leaves its queue. One that has no time left for a job's two rounds behind a standing
-// queue is as good as failed. Until its deadline showed that, the servers would work only for such requests.
+// foreseeFailure is given the oldest unsent requests at each answer. One that has no time left for a job's two rounds behind a
+// standing queue is as good as failed. Until its deadline showed that, the servers would work only for such requests.
 func (s *Session) foreseeFailure(r *Request) {
-	if r.finished || r.Deadline == 0 || !s.rounds.queueStands(s.now) || r.Deadline-s.now >= 2*s.rounds.lasting() {
+	left := r.Deadline - s.now
+	if r.finished || r.Deadline == 0 || !s.rounds.queueStands(s.now) || left >= 2*s.rounds.lasting() {
 		return
 	}
-	if waited, overloaded := s.waitOf(r); overloaded {
-		s.shedLike(waited + max(r.Deadline-s.now, 0))
+	if waited := s.waitedAmidAnswers(r); waited >= brief && s.outbox.door.fullFor(brief, s.now) {
+		s.shedLike(waited + max(left, 0))
 	}
 }
 
-// waitOf returns how long a call has waited. That shows an overload if the window was full for all of that time, and answers kept coming.
-func (s *Session) waitOf(r *Request) (waited time.Duration, overloaded bool) {
-	waited = r.made.until(s.now)
+// waitedAmidAnswers is how long a call has waited, or zero if an outage explains that.
+func (s *Session) waitedAmidAnswers(r *Request) time.Duration {
+	waited := r.made.until(s.now)
 	if r.Rounds != nil && r.Rounds.Began != 0 {
 		waited = s.now - r.Rounds.Began
 	}
-	return waited, r.made != 0 && waited >= brief && s.outbox.door.fullFor(waited, s.now) && !s.outbox.silence.explains(waited, s.now)
+	if r.made == 0 || s.outbox.silence.explains(waited, s.now) {
+		return 0
+	}
+	return waited
 }
 
 // shedLike lets the session refuse calls that have about so much time, or less.

@@ -199,13 +199,14 @@ func TestRefusalsBeginOnceAStandingQueueLeavesARequestNoTime(t *testing.T) {
 	} {
 		s := waiting(cluster.Generate(1, 3, 1, 1))
 		s.now += time.Second
-		s.Submit(&Request{Op: OpOf(lt.Acquire(0, lock.Shared, "a")), Watcher: deaf{}, Deadline: s.now + c.waited + c.left})
+		r := &Request{Op: OpOf(lt.Acquire(0, lock.Shared, "a")), Watcher: deaf{}, Deadline: s.now + c.waited + c.left}
+		s.Submit(r)
 		s.dateCalls()
 		s.outbox.door.fullSince.Store(int64(s.now - ms))
 		s.now += c.waited
 		s.outbox.silence.answered = s.now
 		s.rounds = rounds{base: 5 * ms, latest: [3]time.Duration{100 * ms, 100 * ms, 100 * ms}, longSince: s.now - c.lateFor}
-		if s.pack(); s.sheds() != c.want {
+		if s.foreseeFailure(r); s.sheds() != c.want {
 			t.Errorf("%s: it refuses calls: %v", name, s.sheds())
 		}
 	}
