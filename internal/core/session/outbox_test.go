@@ -65,13 +65,15 @@ func TestHowLongABusySessionGathers(t *testing.T) {
 	for name, c := range map[string]struct {
 		round   time.Duration
 		last    int // requests in the frame before
+		earlier int // frames in flight before that
 		handOff bool
 		want    time.Duration
 	}{
-		"after a small frame":            {6 * ms, 20, false, 1500 * time.Microsecond},
-		"after a large one":              {8 * ms, 1000, false, ms / 2},
-		"for a commit that others await": {8 * ms, 20, true, ms / 2},
-		"on a long path":                 {64 * ms, 20, false, 4 * ms},
+		"after a small frame":            {8 * ms, 20, 0, false, ms},
+		"with four in flight":            {8 * ms, 20, 3, false, 2 * ms},
+		"after a large one":              {8 * ms, 1000, 0, false, ms / 2},
+		"for a commit that others await": {8 * ms, 20, 0, true, ms / 2},
+		"on a long path":                 {64 * ms, 20, 0, false, 4 * ms},
 	} {
 		log := lt.New(t, cluster.Generate(1, 3, 1, 1))
 		s := New(&dial{}, Config{Member: log.Client(cluster.Worker, 0), ID: 1, Lease: 5 * time.Second})
@@ -81,6 +83,9 @@ func TestHowLongABusySessionGathers(t *testing.T) {
 			}
 		}
 		s.outbox.pacer.Finished(0, c.round)
+		for range c.earlier {
+			s.frame(nil)
+		}
 		submit(c.last)
 		s.frame(s.pack())
 		submit(20)
@@ -96,7 +101,7 @@ func TestHowLongABusySessionGathers(t *testing.T) {
 func TestAFrameFollowsTheCallersThatADeliveryHasWoken(t *testing.T) {
 	for _, verb := range []wire.Verb{wire.Acquire, wire.Get} {
 		s := waiting(cluster.Generate(1, 3, 1, 1))
-		s.outbox.pacer.Finished(0, 8*time.Millisecond)
+		s.outbox.pacer.Finished(0, 12*time.Millisecond)
 		s.trustTo(time.Hour)
 		call := func() *Request {
 			r := &Request{Op: OpOf(lt.Acquire(0, lock.Shared, "a")), Watcher: deaf{}}

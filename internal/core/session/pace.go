@@ -6,7 +6,7 @@ import "time"
 
 const (
 	// A frame costs a signature and up to six writes, however little it has. So after a small one the next waits for
-	// the callers that a delivery wakes, or else for this share of a round, up to longestGather. See journal/frames-in-step.md.
+	// the callers that a delivery wakes. Without deliveries, so many leave in a round. See journal/frames-in-step.md.
 	smallFrame    = 8 << 10
 	smallPerRound = 4
 	// Servers that are full serve more, the fewer frames they get. So a saturated session sends only this many in the time that one queues.
@@ -30,8 +30,10 @@ func (w *wave) expected() int { return max(w.closings, 0) + max(w.requests, 0) }
 
 func (w *wave) over() bool { return w.begun && w.expected() == 0 }
 
+// gather is the longest that a frame waits for company. With fewer in flight, the next delivery is less worth waiting for.
 func (s *Session) gather() time.Duration {
-	return min(s.outbox.pacer.Round()/smallPerRound, longestGather)
+	inFlight := time.Duration(max(len(s.frames), 2))
+	return min(s.outbox.pacer.Round()*inFlight/(smallPerRound*smallPerRound), longestGather)
 }
 
 // awaitsCompany reports whether the next frame waits for more operations.
