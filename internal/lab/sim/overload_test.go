@@ -167,7 +167,7 @@ func TestOverloadKeepsItsGoodputAndEnds(t *testing.T) {
 	t.Parallel()
 	const tick, peak = time.Second / 2, 20_000
 	const light = peak / 10 // in a tick
-	s := newSurge(t, 16, 250_000)
+	s := newSurge(t, 16, 300_000)
 	s.value = strings.Repeat("x", 400)
 	s.warm(1000)
 	normal := func(ticks []int) bool { return 100*slices.Min(ticks) >= 99*light }
