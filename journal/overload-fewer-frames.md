@@ -23,7 +23,7 @@ It gives the share of that peak in the first 2 s, and then in the rest. The comm
 
 Fewer frames and fewer batches do not add up, so the leader stays as it is. Longer rounds gain, but 7 or 8% of the peak was then granted and ran out of time, and a job with 200 ms would fare worse.
 
-The queue is taken from the shortest of the last three rounds, so a needed witness's pauses do not slow the frames. By the mean round the simulator's thin links carried still more, but a stuttering witness would then get one frame in each 50 ms that it runs.
+The queue is taken from the shortest of the last three rounds, so a needed witness's pauses do not slow the frames. By the mean round the simulator's thin links carried still more, but by arithmetic a stuttering witness would then get one frame in each 50 ms that it runs.
 
 ## Refusals begin sooner
 
@@ -50,7 +50,7 @@ While calls are failing, a commit with less than two rounds left is now taken ba
 
 ## A program that starves its client
 
-`starved-program-loses-locks` has 50,000 runnable goroutines with 100 µs of work each on one core. Go has no priorities, so any goroutine that enters its queue waits 5 s, and the lease is 2. We found no cure inside the process, by reading the runtime:
+`starved-program-loses-locks` has 50,000 runnable goroutines with 100 µs of work each on one core. Go has no priorities, so any goroutine that enters its queue waits 5 s, and the lease is 2. We found no cure inside the process. This is reasoning from how Go schedules, and none of it was built:
 
 - A goroutine that a timer wakes runs next, so renewals do leave. But the one that reads the answer joins the queue's end.
 - Callers could read the socket and take the turn themselves. But each collection preempts whoever runs, and a goroutine that is preempted in a turn keeps it for those 5 s.

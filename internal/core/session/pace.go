@@ -32,8 +32,7 @@ func (w *wave) over() bool { return w.begun && w.expected() == 0 }
 
 // gather is the longest that a frame waits for company. With fewer in flight, the next delivery is less worth waiting for.
 func (s *Session) gather() time.Duration {
-	inFlight := time.Duration(max(len(s.frames), 2))
-	return min(s.outbox.pacer.Round()*inFlight/(smallPerRound*smallPerRound), longestGather)
+	return min(s.outbox.pacer.Round()*time.Duration(max(len(s.frames), 2))/(smallPerRound*smallPerRound), longestGather)
 }
 
 // awaitsCompany reports whether the next frame waits for more operations.
