@@ -54,8 +54,8 @@ func TestPromisesHold(t *testing.T) {
 func TestEachSafeguardIsNeeded(t *testing.T) {
 	explore.Needs(t, readsWait, with(0, payUp, total), current)
 	explore.Needs(t, debitsWait, with(1, payAny, collect), current)
-	explore.Needs(t, creditsWait, with(1, payAny, collect), current)
-	explore.Needs(t, noPassing, with(0, payAny, payAny, total), inTurn)
+	explore.Needs(t, addersWait, with(1, payAny, collect), current)
+	explore.Needs(t, noJumping, with(0, payAny, payAny, total), inTurn)
 	explore.Needs(t, pledges, with(2, payUp, payAny), exact)
 	explore.Needs(t, doubtWaits, with(0, payUp, topUp), exact)
 	explore.Needs(t, onlyAdds, with(0, payUp, sameHome), balanced)

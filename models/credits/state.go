@@ -17,8 +17,8 @@ const (
 const (
 	readsWait   explore.Rule = "C2: a read waits for earlier credits"
 	debitsWait  explore.Rule = "C2: a debit waits for earlier credits"
-	creditsWait explore.Rule = "C2: a credit waits for earlier reads and debits"
-	noPassing   explore.Rule = "C2: a credit does not join the holders past a waiter"
+	addersWait  explore.Rule = "C2: a credit waits for earlier reads and debits"
+	noJumping   explore.Rule = "C2: a credit does not join the holders past a waiter"
 	pledges     explore.Rule = "C3: a credit leaves room for all that has been pledged"
 	doubtWaits  explore.Rule = "C4: a credit in doubt is judged only when it is alone"
 	onlyAdds    explore.Rule = "C5: a credit adds to what the record has when it ends"

@@ -64,7 +64,7 @@ func (m mover) draw(s *state, j, shard int) {
 func (m mover) shares(later, earlier mode) bool {
 	switch {
 	case later == credit && earlier != credit:
-		return !m.Keeps(creditsWait)
+		return !m.Keeps(addersWait)
 	case later == read && earlier == credit:
 		return !m.Keeps(readsWait)
 	case later == exclusive && earlier == credit:
@@ -80,7 +80,7 @@ func (m mover) grant(j, r int) {
 	for k := range m.jobs {
 		switch earlier := m.Now.tickets[k][r]; {
 		case ahead>>k&1 == 0:
-		case earlier.phase == waiting && c.mode == credit && m.jobs[k][r].mode != credit && !m.Keeps(noPassing):
+		case earlier.phase == waiting && c.mode == credit && m.jobs[k][r].mode != credit && !m.Keeps(noJumping):
 			passes = true
 		case earlier.phase == waiting || earlier.alone || !m.shares(c.mode, m.jobs[k][r].mode):
 			return
@@ -89,7 +89,7 @@ func (m mover) grant(j, r int) {
 		}
 	}
 	// Its conditions must hold whether all the others are saved, or none (C3).
-	doubt := c.mode == credit && !(c.allows(value) && c.allows(value+pledged))
+	doubt := c.mode == credit && (!c.allows(value) || !c.allows(value+pledged))
 	if doubt && ahead != 0 && m.Keeps(doubtWaits) {
 		m.Reach("a credit waits to be alone", true)
 		return
@@ -110,11 +110,12 @@ func (m mover) decide(j int) {
 	allowed, truly, fresh, home := true, true, true, -1
 	for r, c := range m.jobs[j] {
 		t, truth := m.Now.tickets[j][r], m.first[r]+m.Now.truth[r]
-		if c.mode == none {
+		switch {
+		case c.mode == none:
 			continue
-		} else if t.phase != held {
+		case t.phase != held:
 			return
-		} else if home < 0 {
+		case home < 0:
 			home = shardOf(r)
 		}
 		allowed, truly = allowed && c.allows(t.seen), truly && c.allows(truth)
