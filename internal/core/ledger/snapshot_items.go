@@ -329,6 +329,8 @@ func (it *item) codeRecord(c *codec.Coder) {
 	if in.onlyEntry = it.tag == itemEntry; in.onlyEntry {
 		clear(in.last.Content()[:])
 		in.value = nil
+	} else if it.impliesContent(in) && !c.Reading() {
+		clear(in.last.Content()[:])
 	}
 	c.Bytes(&in.name)
 	in.last.Code(c)
@@ -338,4 +340,12 @@ func (it *item) codeRecord(c *codec.Coder) {
 	c.Require(len(in.name) >= 1 && len(in.name) <= wire.MaxName, "bad name")
 	c.Require(len(in.value) <= wire.MaxValue, "value too large")
 	c.Require(!in.onlyEntry || it.follows.index != 0, "an entry outside a supplement")
+	if c.Reading() && c.Err() == nil && it.impliesContent(in) {
+		*in.last.Content() = wire.ContentHash(in.name, sig.Sum(in.value))
+	}
+}
+
+// impliesContent reports whether a record comes without its content's hash, which is a sixth of a supplement of short values.
+func (it *item) impliesContent(in *arrival) bool {
+	return it.follows.index != 0 && len(in.value) > 0 && len(in.value) < wire.LongValue
 }
