@@ -11,12 +11,14 @@ import (
 // A Go process wakes an idle thread for each small job, and the more threads it has, the colder
 // the core that takes the job. So a node runs on no more than it needs. See journal/threads.md.
 const (
-	witnessThreads     = 3 // for each shard
-	coordinatorThreads = 4 // its links do the clients' signatures and TLS
+	leastThreads   = 3 // for each shard
+	leastOfGateway = 4
 	// A node measures its use of the cores this often, which is how long a crowd waits for more.
 	threadsEvery = 100 * time.Millisecond
-	// It takes more threads once two thirds of them are busy.
+	// A node takes more threads once two thirds of them are busy.
 	threadsPerCore = 1.5
+	// A leader waits until they are nearly full. Its idle threads look for work at each frame, and that counts as busy too.
+	leaderThreadsPerCore = 1.15
 	// What it has needed counts for this part less at each measurement, so it halves in 7 s.
 	threadsDecay = 0.01
 )
@@ -24,21 +26,24 @@ const (
 // threads decides how many threads run a node's goroutines.
 type threads struct {
 	least, most int
+	perCore     float64
 	needed      float64
 }
 
 func newThreads(role cluster.Role, shards, most int) *threads {
-	least := witnessThreads
-	if role != cluster.Witness {
-		least = coordinatorThreads
+	least, perCore := leastThreads, threadsPerCore
+	if role == cluster.Coordinator {
+		perCore = leaderThreadsPerCore
+	} else if role != cluster.Witness {
+		least = leastOfGateway
 	}
-	return &threads{least: min(least*max(shards, 1), most), most: most}
+	return &threads{least: min(least*max(shards, 1), most), most: most, perCore: perCore}
 }
 
 // after returns the threads for a node that has just kept so many cores busy. They change
 // by a third or so and take no smaller steps, since each change stops all goroutines for a moment.
 func (t *threads) after(cores float64) int {
-	t.needed = max(threadsPerCore*cores, t.needed*(1-threadsDecay))
+	t.needed = max(t.perCore*cores, t.needed*(1-threadsDecay))
 	n := t.least
 	for n < t.most && float64(n) < t.needed {
 		n += n / 3

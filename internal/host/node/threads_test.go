@@ -18,11 +18,12 @@ func TestThreadsStayWithinTheirBounds(t *testing.T) {
 		{cluster.Witness, 1, 32, 0, 3},
 		{cluster.Witness, 1, 32, 1.8, 3}, // the main job
 		{cluster.Witness, 1, 32, 2.2, 4}, // its burst
-		{cluster.Coordinator, 1, 32, 3.2, 5},
+		{cluster.Coordinator, 1, 32, 2.5, 3},
+		{cluster.Coordinator, 1, 32, 2.9, 4},
 		{cluster.Witness, 3, 32, 0, 9},
 		{cluster.Witness, 0, 32, 0, 3},
 		{cluster.Witness, 1, 2, 2, 2},
-		{cluster.Coordinator, 1, 12, 8, 12},
+		{cluster.Coordinator, 1, 12, 10, 12},
 	} {
 		if got := newThreads(c.role, c.shards, c.most).after(c.cores); got != c.want {
 			t.Errorf("%+v: %d threads", c, got)
@@ -31,7 +32,7 @@ func TestThreadsStayWithinTheirBounds(t *testing.T) {
 }
 
 func TestThreadsRiseAtOnceAndFallSlowly(t *testing.T) {
-	threads, n := newThreads(cluster.Witness, 1, 32), witnessThreads
+	threads, n := newThreads(cluster.Witness, 1, 32), leastThreads
 	for range 5 {
 		n = threads.after(float64(n))
 	}
@@ -46,7 +47,7 @@ func TestThreadsRiseAtOnceAndFallSlowly(t *testing.T) {
 	if idle(time.Second); n != 32 {
 		t.Errorf("a second's pause left %d threads", n)
 	}
-	if idle(time.Minute); n != witnessThreads {
+	if idle(time.Minute); n != leastThreads {
 		t.Errorf("an idle minute left %d threads", n)
 	}
 }
