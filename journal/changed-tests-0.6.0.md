@@ -54,3 +54,4 @@ A test that is wrong may be replaced only by one as strict, and someone who did 
 | The drill's impatient calls, which have up to 8 ms | One that its client refuses for want of time counts as cancelled, like one whose deadline has passed. | Right, since both errors are `DeadlineExceeded`, and the worker asked for that. At 120,000 grants a second such refusals failed scenarios with no fault to blame. **Weaker** in that a needless refusal of such a call goes unseen. Calls with no deadline count as before. |
 | `TestOverloadKeepsItsGoodputAndEnds` | Its links carry 300 KB a second, where they had 350. | The client [now serves](overload-fewer-frames.md) all of the old load, and the test fails if nothing is refused. The load and the limits are the same, so it is stricter. |
 | `TestOnlyABusySessionsWritesWaitForItsNextTurn`, `TestHowLongABusySessionGathers` | A busy session with nothing to send may now leave a write too. Each has a new case. | They follow [the new pace](frames-in-step.md). No write may be left for over 2 ms, as before. |
+| `TestStandbyWithAHungDiskTakesOver`, in a refill | It waits a second for the witnesses' checkpoints before it starts the standby. | As strict. Those come later after an import, and the test could not stage its refill. |

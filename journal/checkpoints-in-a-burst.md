@@ -39,6 +39,8 @@ The records' present size would instead have spared the import itself, and left 
 That alone is the first design, in the commit "Write no checkpoint during a burst". It makes a start longer: the burst's 4 million grants come on top of the 2 to 3 million since the third newest checkpoint began.
 With ten times the records each turn takes ten times as long, and a start would replay half a minute of work.
 
+An import was later given [a rule of its own](slow-moments.md#an-import-is-saved-once).
+
 ## Supplements
 
 The second design adds **supplements**: after each 32 MiB of log, every witness and the standby appends what has changed to its checkpoint's file. They too wait out a burst, so a start replays the burst and under 5 s more, whatever the shard's size.
