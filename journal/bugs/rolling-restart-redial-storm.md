@@ -131,3 +131,13 @@ The next process removes the index from the marker before it echoes, so a later 
 **A slip.** The first form took no proposal until it had fetched a batch, since only that told it that the epoch was open. A test of the echoes that could not be made to fail showed that.
 
 **Tests.** `TestARollingRestartOfWitnessesOpensNoEpoch`, `TestAWitnessThatWasStoppedEchoesOnlyAboveItsLastEcho`, and the mutant "echo again where the last process did".
+
+## "Another witness is unwell"
+
+Beside other work, the case sometimes ended with that in place of its gap. We asked for the status twice a second during four restarts, once with the worker's profile, which the case uses, and once with the operator's.
+The worker's called a healthy witness unreachable in 12 of 56 answers, with "too many handshakes are waiting". The operator's never did in 73. So `status` stood in the crowd's queue, and `--safe-to-stop` failed for as long as the wave lasted.
+The manual runs it with the reader's profile, so this was the product's fault.
+
+**Change.** `status` and the dashboard wait among the nodes' and operators' handshakes, whatever their profile. The checks that other commands make stay among the workers, since they come in waves themselves.
+
+**Test.** `TestAWaveOfWorkersKeepsNoNodeOutAndIsNotLeftWaiting`.

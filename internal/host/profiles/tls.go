@@ -24,7 +24,7 @@ func ClientTLS(m *cluster.Member, server sig.PublicKey) (*tls.Config, error) {
 		return nil
 	})
 	if err == nil && m.Credential.Role >= cluster.Operator {
-		config.NextProtos = []string{staff}
+		ClaimStaff(config)
 	}
 	return config, err
 }
@@ -41,6 +41,9 @@ func GuestTLS(m *cluster.Member, accept func(cluster.Credential) error) (*tls.Co
 
 // staff is how nodes, gateways and operators announce themselves. No server agrees to it as a protocol.
 const staff = "lockledger-staff"
+
+// ClaimStaff has a dialler's handshake wait among those of nodes and operators. It gains nothing else.
+func ClaimStaff(config *tls.Config) { config.NextProtos = []string{staff} }
 
 // ClaimsStaff reports whether a dialler says that it is a node or an operator, which it has yet to prove.
 func ClaimsStaff(hello *tls.ClientHelloInfo) bool {

@@ -59,7 +59,7 @@ func TestAWaveOfWorkersKeepsNoNodeOutAndIsNotLeftWaiting(t *testing.T) {
 	n := newNetwork(t)
 	l := &listener{
 		shell: n.start(n.Witness(0)).shell, config: must(profiles.ServerTLS(n.Witness(0)))(t), handshakes: maxHandshakes,
-		turns: make(turns, 1), staffTurns: make(turns, 1), slots: &slots{files: 2},
+		turns: make(turns, 1), staffTurns: make(turns, 1), slots: &slots{files: 3},
 	}
 	l.turns <- struct{}{}
 	go l.run(n.ports["witness-0"])
@@ -78,6 +78,11 @@ func TestAWaveOfWorkersKeepsNoNodeOutAndIsNotLeftWaiting(t *testing.T) {
 	worker := n.Client(cluster.Worker, 1)
 	if err := dial(worker); !errors.Is(err, ErrBusy) || errors.Is(err, ErrDenied) {
 		t.Errorf("a worker that gets no turn is told %v", err)
+	}
+	if c, err := Dial(PastWorkers(t.Context()), worker, 0, core.Witness(0)); err != nil {
+		t.Errorf("one that asks for the status is told %v", err)
+	} else {
+		c.Close()
 	}
 	<-l.turns
 	if err := dial(worker); err != nil {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/host/shell"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -24,6 +25,7 @@ type Contact struct {
 // Survey is Status, and also dials every coordinator. The witnesses cannot see
 // a fault between clients and the leader.
 func Survey(ctx context.Context, member *cluster.Member) *Cluster {
+	ctx = shell.PastWorkers(ctx) // or a witness that has just restarted would turn it away, and pass for unreachable
 	contacts := make([]Contact, len(member.File.Coordinators))
 	var asking sync.WaitGroup
 	for n, node := range member.File.Coordinators {
