@@ -55,3 +55,5 @@ A test that is wrong may be replaced only by one as strict, and someone who did 
 | `TestOverloadKeepsItsGoodputAndEnds` | Its links carry 300 KB a second, where they had 350. | The client [now serves](overload-fewer-frames.md) all of the old load, and the test fails if nothing is refused. The load and the limits are the same, so it is stricter. |
 | `TestOnlyABusySessionsWritesWaitForItsNextTurn`, `TestHowLongABusySessionGathers` | A busy session with nothing to send may now leave a write too. Each has a new case. | They follow [the new pace](frames-in-step.md). No write may be left for over 2 ms, as before. |
 | `TestStandbyWithAHungDiskTakesOver`, in a refill | It waits a second for the witnesses' checkpoints before it starts the standby. | As strict. Those come later after an import, and the test could not stage its refill. |
+| `TestTheDiskNeverHoldsMoreThanTheSize`, `TestASizeOfLessThanTwoStatesIsHonoured` | Their values are random, where they were one letter repeated. | As strict. The log is now compressed, and the old values would have filled no archive. The sizes and limits are the same. |
+| `TestOnlyAWholeFileIsRead` | Its later version is 4, where it was 3. | As strict. Version 3 is now that of compressed files. |

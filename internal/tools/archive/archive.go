@@ -4,12 +4,14 @@
 //
 //	index     the runs of consecutive batches that the archive holds, and their states
 //	state-I   the shard after batch I, from which a replay can start
-//	log-I     stretches of batches from batch I on
+//	log-I     stretches of batches from batch I on, compressed
 //	jobs-I    the Once ids in log-I
 //	service-D the witnesses' statements of service that were begun on day D
 //	resume    a recent state, which only saves the next audit a replay
 //
-// A new state is copied each time the log has grown by the shard's size. States are unsigned, so if a
+// Beside those, package book keeps book-N/, and package audit counts/.
+//
+// A new state is copied each time the log has grown by the shard's size, and old ones are thinned. States are unsigned, so if a
 // replay from one fails, the blame may lie with the state. An archive that starts at batch 1 rests on
 // signatures alone. Rotation never drops the log since the newest state, nor log of format 1.
 package archive

@@ -39,9 +39,12 @@ func (a *Archive) Checked() (*Archive, func(*follow.Step) error, error) {
 func (a *Archive) checkState(step *follow.Step) error {
 	shard, batch := step.Header.Shard, step.Header.Index
 	saved, err := a.base(shard, batch)
-	if errors.Is(err, fs.ErrNotExist) && a.dropped(shard, batch) != nil {
-		return nil
-	} else if err != nil {
+	if errors.Is(err, fs.ErrNotExist) {
+		if runs, unread := a.index(shard); unread == nil && !lists(runs, batch) { // it has been dropped or thinned meanwhile
+			return nil
+		}
+	}
+	if err != nil {
 		return err
 	}
 	if err := saved.Matches(step.Ledger); err != nil {

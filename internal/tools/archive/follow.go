@@ -105,7 +105,7 @@ func (c *copier) start() error {
 	if err := os.Remove(c.a.path(c.shard, resumeName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if err := c.adoptStates(); err != nil {
+	if err := cmp.Or(c.adoptStates(), c.removeUnlisted()); err != nil {
 		return err
 	}
 	return c.rotate(c.room(0))
@@ -272,7 +272,7 @@ func (c *copier) tend(ctx context.Context) error {
 			c.log.Warn("copying a checkpoint failed, and will be tried again", "error", err)
 		}
 	}
-	if err := c.rotate(c.room(0)); err != nil {
+	if err := cmp.Or(c.thin(time.Now()), c.rotate(c.room(0))); err != nil {
 		return err
 	}
 	switch coming := c.coming; {

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"math/rand/v2"
 	"path/filepath"
-	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -66,6 +66,7 @@ func copyGrowingLog(t *testing.T, size int64, batches uint64) (*Archive, *copier
 	t.Cleanup(func() { k.Close() })
 	var peak atomic.Int64
 	puts, worker := uint64(0), d.Worker(2)
+	noise, value := rand.NewChaCha8([32]byte{}), make([]byte, 60000)
 	d.Show()
 	d.Asked = func(m wire.Message) {
 		peak.Store(max(peak.Load(), bytesIn(k.dir)))
@@ -74,7 +75,8 @@ func copyGrowingLog(t *testing.T, size int64, batches uint64) (*Archive, *copier
 		}
 		for range 4 {
 			puts++
-			d.Stamp(worker.Frame(lt.Acquire(puts, lock.Exclusive, fmt.Sprint(puts%50)), lt.Commit(puts, strings.Repeat("x", 60000))))
+			_, _ = noise.Read(value) // which no compression shortens
+			d.Stamp(worker.Frame(lt.Acquire(puts, lock.Exclusive, fmt.Sprint(puts%50)), lt.Commit(puts, string(value))))
 			if worker.Acked = puts; puts%37 == 0 {
 				d.Checkpoint()
 			}

@@ -154,6 +154,10 @@ type Writer struct {
 	opened time.Time
 	// taken is the log that the newest span took over from the one before.
 	taken int64
+	// plain is the log that this process has added to the newest span, before its compression.
+	plain int64
+	// thinned are the states that the index no longer lists.
+	thinned []uint64
 	// failed is why a file was lost. The tip is then beyond the archive's end, so nothing more may be added.
 	failed error
 }
@@ -217,7 +221,7 @@ func (w *Writer) beginRun(base wire.Position, stateBytes int64) error {
 
 func (w *Writer) beginSpan(base uint64, stateBytes int64) {
 	w.run().Spans = append(w.run().Spans, span{Base: base, StateBytes: stateBytes})
-	w.taken = 0
+	w.taken, w.plain = 0, 0
 }
 
 // splitSpan is beginSpan for a state that the log has passed. The files with
@@ -249,13 +253,13 @@ func (w *Writer) splitSpan(base uint64, stateBytes int64) error {
 	return nil
 }
 
-// wantsState keeps states to half of the archive, and a look-up to about two loads of one.
+// wantsState keeps states to half of the archive, and a look-up to the replay of twice a state's bytes.
 func (w *Writer) wantsState(limits Limits) bool {
 	s, least := w.span(), int64(fileBytes)
 	if limits.Size > 0 {
 		least = min(least, limits.Size/4/int64(len(w.a.file.Shards)))
 	}
-	return s.LogBytes-w.taken >= max(s.StateBytes, least) || w.time.Sub(s.Time) > spanAge
+	return max(s.LogBytes-w.taken, w.plain/2) >= max(s.StateBytes, least) || w.time.Sub(s.Time) > spanAge
 }
 
 // Add appends a stretch, after which l is the state.
@@ -287,11 +291,13 @@ func (w *Writer) add(s *follow.Stretch) (err error) {
 	}
 	if w.open == nil {
 		w.first, w.jobs, w.opened = s.Batches[0].Position.Index, w.jobs[:0], time.Now()
-		if w.open, err = pack.Create(w.a.path(w.shard, logName(w.first)), kindLog); err != nil {
+		if w.open, err = pack.CreateCompressed(w.a.path(w.shard, logName(w.first)), kindLog); err != nil {
 			return err
 		}
 	}
-	if w.failed = w.open.Add(s.Encode()); w.failed != nil {
+	encoded := s.Encode()
+	w.plain += int64(len(encoded))
+	if w.failed = w.open.Add(encoded); w.failed != nil {
 		w.open.Abort()
 		w.open = nil
 		return w.failed

@@ -24,8 +24,8 @@ import (
 
 // This file makes a claim from the hours that an archive's keeper has counted, and replays the rest side by side.
 
-// A replay starts this long before its period, since a call is judged by what its worker and the witnesses have signed before it.
-const warmUp = time.Minute
+// A replay starts before its period, since a call is judged by what its worker and the witnesses have signed before it.
+const warmUp = archive.WarmUp
 
 // Counter counts the calls in an archive.
 type Counter struct {

@@ -5,7 +5,7 @@
 //	0xffffffff, SHA-256 of all that comes before it
 //
 // Integers are big-endian. The CRC finds damage before a record is used; the
-// hash shows that the file is whole, and names it.
+// hash shows that the file is whole, and names it. In version 3, the bytes of each record are a zstd frame.
 package pack
 
 import (
@@ -22,6 +22,8 @@ import (
 	"os"
 	"strings"
 
+	"github.com/klauspost/compress/zstd"
+
 	"github.com/lockledger/lockledger/internal/base/durable"
 	"github.com/lockledger/lockledger/internal/base/sig"
 )
@@ -30,7 +32,9 @@ const (
 	family = "lockledger/"
 	// Version is that of the files which are written. Those of version 1 differ only in what their records hold.
 	Version = 2
-	end     = math.MaxUint32
+	// Compressed is Version with compressed records.
+	Compressed = 3
+	end        = math.MaxUint32
 )
 
 // Reasons for refusing a file.
@@ -41,25 +45,39 @@ var (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
+// Neither fails with these options. The record's own checksum covers a frame.
+var (
+	packer, _   = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false), zstd.WithZeroFrames(true))
+	unpacker, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(end))
+)
+
 func magic(version int, kind string) string { return fmt.Sprintf("%s%d/%s\n", family, version, kind) }
 
 // Writer makes a file, which appears under its name only once it is whole.
 type Writer struct {
-	Size int64
-	file *durable.File
-	out  *bufio.Writer
-	hash hash.Hash
+	// Size is that of the records as they are stored.
+	Size    int64
+	version int
+	packed  []byte
+	file    *durable.File
+	out     *bufio.Writer
+	hash    hash.Hash
 }
 
 // Create starts a file for its owner's eyes only, since it will hold values.
-func Create(path, kind string) (*Writer, error) {
+func Create(path, kind string) (*Writer, error) { return create(path, kind, Version) }
+
+// CreateCompressed is Create for a file that 0.5.0 and earlier cannot read.
+func CreateCompressed(path, kind string) (*Writer, error) { return create(path, kind, Compressed) }
+
+func create(path, kind string, version int) (*Writer, error) {
 	file, err := durable.Create(path)
 	if err != nil {
 		return nil, err
 	}
-	w := &Writer{file: file, hash: sha256.New()}
+	w := &Writer{version: version, file: file, hash: sha256.New()}
 	w.out = bufio.NewWriterSize(io.MultiWriter(file, w.hash), 1<<20)
-	_, err = w.out.WriteString(magic(Version, kind))
+	_, err = w.out.WriteString(magic(version, kind))
 	return w, err
 }
 
@@ -74,6 +92,10 @@ func CreateNew(path, kind string) (*Writer, error) {
 
 // Add appends a record.
 func (w *Writer) Add(record []byte) error {
+	if w.version == Compressed && len(record) < end {
+		w.packed = packer.EncodeAll(record, w.packed[:0])
+		record = w.packed
+	}
 	if len(record) >= end {
 		return errors.New("a record of 4 GiB or more")
 	}
@@ -116,14 +138,14 @@ func NewReader(in io.Reader, kind string) (*Reader, error) {
 		return nil, err
 	}
 	line, _, _ := strings.Cut(string(start), "\n")
-	for r.Version = 1; r.Version <= Version; r.Version++ {
+	for r.Version = 1; r.Version <= Compressed; r.Version++ {
 		if line+"\n" == magic(r.Version, kind) {
 			_, err = r.take(len(line) + 1)
 			return r, err
 		}
 	}
 	if strings.HasPrefix(line, family) && strings.HasSuffix(line, "/"+kind) {
-		return nil, fmt.Errorf("the file has the format %q, and this program reads up to version %d", line, Version)
+		return nil, fmt.Errorf("the file has the format %q, and this program reads up to version %d", line, Compressed)
 	}
 	return nil, fmt.Errorf("not a lockledger %s", kind)
 }
@@ -155,6 +177,9 @@ func (r *Reader) Next() ([]byte, error) {
 	}
 	if crc32.Checksum(b[:size], castagnoli) != binary.BigEndian.Uint32(b[size:]) {
 		return nil, ErrDamaged
+	}
+	if r.Version == Compressed {
+		return unpacker.DecodeAll(b[:size], nil)
 	}
 	return b[:size:size], nil
 }

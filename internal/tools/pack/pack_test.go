@@ -61,7 +61,7 @@ func TestOnlyAWholeFileIsRead(t *testing.T) {
 	if _, err := readAll(append(slices.Clone(b), 0)); !errors.Is(err, ErrDamaged) {
 		t.Errorf("with a byte more: %v", err)
 	}
-	if _, err := readAll(bytes.Replace(b, []byte("/2/"), []byte("/3/"), 1)); err == nil || !strings.Contains(err.Error(), "reads up to version 2") {
+	if _, err := readAll(bytes.Replace(b, []byte("/2/"), []byte("/4/"), 1)); err == nil || !strings.Contains(err.Error(), "reads up to version 3") {
 		t.Errorf("in a later version: %v", err)
 	}
 }
