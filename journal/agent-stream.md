@@ -92,7 +92,7 @@ At about 480 µs a grant the machine is full before 60,000, so the latencies are
 
 **The poller lost.** A profile of 3,000 links gave the scheduler 11% and reading 12%, so I expected it to save 15%. The two quiet runs differ by 12%, and the disturbed ones by 2%.
 It saved 20 MiB of each agent's 195. But its whole runs took 2 to 8 s longer, and 15% more processor time. I did not find where, and one quiet pair is too little for 130 lines and a second way to read.
-It is the commit "Read an agent's quiet links on a few goroutines". Try it again on separate machines, where an agent's own cores are the limit.
+It is the commit "Read an agent's quiet links on a few goroutines". [A second one won](many-links.md).
 
 Lower rates do not meet the p99 either, with a goroutine for each link. Each cell is one phase of 4 s.
 
@@ -105,7 +105,7 @@ Lower rates do not meet the p99 either, with a goroutine for each link. Each cel
 | | 50 | 557 | 127, 227, 135 |
 
 At 20,000 the processes already use 23 of the 32 cores, and at 40,000 only 25. So most of that time goes by rounds and wakings, and not by grants.
-I did not find what makes the tail. One guess is the load's collector, since each of its processes has 400 MiB and 3,125 workers on few cores. The prototype's load polled, and had no such heaps.
+I did not find what makes the tail, which [came later](many-links.md#the-tail). One guess is the load's collector, since each of its processes has 400 MiB and 3,125 workers on few cores. The prototype's load polled, and had no such heaps.
 
 ## Killing an agent
 

@@ -3,12 +3,14 @@ package agentlink
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
 	"slices"
 	"sync"
 
+	"github.com/lockledger/lockledger/internal/host/eager"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/stream"
 )
@@ -30,6 +32,7 @@ type Link struct {
 	stopping chan struct{}
 	done     chan struct{}
 	maxCalls int
+	eager    bool // a write never waits
 
 	mu      sync.Mutex
 	last    uint32
@@ -51,6 +54,9 @@ type awaited struct {
 // Open greets the agent at the other end of conn. It closes conn if that fails.
 func Open(ctx context.Context, conn net.Conn, token string) (*Link, error) {
 	l := &Link{conn: conn, stopping: make(chan struct{}), done: make(chan struct{}), open: map[uint32]awaited{}}
+	if t, is := conn.(*tls.Conn); is {
+		_, l.eager = t.NetConn().(*eager.Socket)
+	}
 	go l.read()
 	defer context.AfterFunc(ctx, func() { l.fail(context.Cause(ctx)) })()
 	answer, _, err := l.Ask(context.Background(), &stream.Call{Kind: stream.Hello, Version: stream.Version, Text: token, Program: cluster.ThisProgram})
@@ -122,9 +128,16 @@ func (l *Link) Cancel(number uint32) {
 	}
 }
 
+// queue lets go of the mutex for a while.
 func (l *Link) queue(call *stream.Call) {
-	if l.out = call.Append(l.out); !l.writing {
-		l.writing = true
+	if l.out = call.Append(l.out); l.writing {
+		return
+	}
+	// A worker with one job has nothing to gather, and saves waking a thread.
+	if l.eager && len(l.open) <= 2 {
+		l.writeLot()
+	}
+	if l.writing = len(l.out) > 0; l.writing {
 		go l.write()
 	}
 }
@@ -134,17 +147,21 @@ func (l *Link) write() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for len(l.out) > 0 {
-		lot := l.out
-		l.out, l.spare = l.spare[:0], nil
-		l.mu.Unlock()
-		if _, err := l.conn.Write(lot); err != nil {
-			l.fail(err)
-		}
-		if l.mu.Lock(); cap(lot) <= 1<<20 {
-			l.spare = lot
-		}
+		l.writeLot()
 	}
 	l.writing = false
+}
+
+func (l *Link) writeLot() {
+	lot := l.out
+	l.out, l.spare, l.writing = l.spare[:0], nil, true
+	l.mu.Unlock()
+	if _, err := l.conn.Write(lot); err != nil {
+		l.fail(err)
+	}
+	if l.mu.Lock(); cap(lot) <= 1<<20 {
+		l.spare = lot
+	}
 }
 
 func (l *Link) read() {

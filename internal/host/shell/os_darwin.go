@@ -23,8 +23,5 @@ func hasUnsent(fd int) bool {
 	return err == nil && info.Snd_sbbytes > min(info.Snd_cwnd, info.Snd_wnd)
 }
 
-func readNow(fd uintptr, b []byte) (int, error)  { return syscall.Read(int(fd), b) }
-func writeNow(fd uintptr, b []byte) (int, error) { return syscall.Write(int(fd), b) }
-
 // followPath leaves congestion control to macOS.
 func followPath(int) {}

@@ -49,9 +49,9 @@ type Agents struct {
 	open      context.Context // ends with Close
 	end       context.CancelFunc
 	current   atomic.Pointer[conn]
-	sessions  []atomic.Uint64 // the short id of the last that has answered in each shard
-	checked   verify.Certificates
-	following *semaphore.Weighted // lets one call fetch a hand-over for all that need it
+	sessions  []atomic.Uint64                     // the short id of the last that has answered in each shard
+	checked   atomic.Pointer[verify.Certificates] // nil until two calls have been under way at once
+	following *semaphore.Weighted                 // lets one call fetch a hand-over for all that need it
 
 	mu       sync.Mutex
 	conns    map[*conn]bool

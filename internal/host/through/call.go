@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/protocol/stream"
+	"github.com/lockledger/lockledger/internal/protocol/verify"
 )
 
 // Interrupted is the error of a call whose context has ended. The caller adds the cause.
@@ -53,6 +54,8 @@ func (c *conn) send(ctx context.Context, k *call) error {
 	if k.takesRoom() {
 		if err := c.takeRoom(ctx); err != nil {
 			return err
+		} else if len(c.room) > 1 && c.agents.checked.Load() == nil {
+			c.agents.checked.CompareAndSwap(nil, new(verify.Certificates))
 		}
 	}
 	if !c.begin(k) {

@@ -16,6 +16,7 @@ import (
 	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/host/agentlink"
 	"github.com/lockledger/lockledger/internal/host/ask"
+	"github.com/lockledger/lockledger/internal/host/eager"
 	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/stream"
@@ -44,10 +45,11 @@ type conn struct {
 	quiet   atomic.Int32 // looks since the last answer
 	stamp   atomic.Pointer[stamp]
 
-	mu      sync.Mutex
-	calls   map[*call]bool // under way, or holding a grant
-	watch   *time.Timer    // set while there are any
-	retired bool           // it closes once there are none
+	mu       sync.Mutex
+	calls    map[*call]bool // under way, or holding a grant
+	watch    *time.Timer
+	watching bool // that is set, as it is while there are any
+	retired  bool // it closes once there are none
 }
 
 func (a *Agents) connect(ctx context.Context, n int) (*conn, error) {
@@ -75,10 +77,20 @@ func (c *conn) dial(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	raw, err := (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", c.agents.Addresses[c.n])
-	if err == nil {
-		c.link, err = agentlink.Open(ctx, raw, "")
+	raw, err := new(net.Dialer).DialContext(ctx, "tcp", c.address())
+	if err != nil {
+		return err
 	}
+	socket, err := eager.New(raw)
+	secured := tls.Client(socket, config)
+	if err == nil {
+		err = secured.HandshakeContext(ctx)
+	}
+	if err != nil {
+		raw.Close()
+		return err
+	}
+	c.link, err = agentlink.Open(ctx, secured, "")
 	return err
 }
 
@@ -122,9 +134,12 @@ func (c *conn) begin(k *call) bool {
 	if c.retired && k.Grant == 0 {
 		return false
 	}
-	if c.calls[k] = true; c.watch == nil {
+	if c.watch == nil {
 		c.watch = time.AfterFunc(lookEvery, c.look)
+	} else if !c.watching {
+		c.watch.Reset(lookEvery)
 	}
+	c.calls[k], c.watching = true, true
 	return true
 }
 
@@ -133,6 +148,10 @@ func (c *conn) ended(k *call) {
 	known := c.calls[k]
 	delete(c.calls, k)
 	idle := c.retired && len(c.calls) == 0
+	// A worker whose certificate expires needs its looks, however brief its calls are.
+	if len(c.calls) == 0 && c.watching && c.agents.Member.Rights().Expires() == 0 {
+		c.watching = !c.watch.Stop()
+	}
 	c.mu.Unlock()
 	if known && k.takesRoom() {
 		<-c.room
@@ -147,10 +166,8 @@ func (c *conn) ended(k *call) {
 func (c *conn) look() {
 	c.mu.Lock()
 	busy := len(c.calls) > 0
-	if busy {
+	if c.watching = busy; busy {
 		c.watch.Reset(lookEvery)
-	} else {
-		c.watch = nil
 	}
 	c.mu.Unlock()
 	if !busy {

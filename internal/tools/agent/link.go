@@ -9,12 +9,12 @@ import (
 	"io"
 	"net"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/host/agentlink"
+	"github.com/lockledger/lockledger/internal/host/eager"
 	"github.com/lockledger/lockledger/internal/protocol/stream"
 )
 
@@ -36,10 +36,11 @@ var (
 	errKept      = fmt.Errorf("%w: this caller holds %d MiB of values", errFull, linkBytes>>20)
 )
 
-// link is the agent's end of one stream. A goroutine reads it, and its desk writes it.
+// link is the agent's end of one stream. A goroutine or the poller reads it, and its desk writes it.
 type link struct {
 	table
-	socket socket
+	socket *eager.Socket
+	in     arrivals
 	conn   io.ReadWriter // the socket, or TLS over it
 	bytes  atomic.Int64  // its part of links.bytes
 	cutOff atomic.Bool
@@ -54,9 +55,9 @@ type link struct {
 }
 
 func (a *Agent) newLink(conn net.Conn) (*link, error) {
-	raw, err := conn.(syscall.Conn).SyscallConn()
-	l := &link{socket: socket{Conn: conn, raw: raw, timeout: a.links.transferTimeout}}
-	l.conn, l.socket.charge = &l.socket, l.charge
+	socket, err := eager.New(conn)
+	l := &link{socket: socket, conn: socket}
+	socket.Timeout, socket.Charge = a.links.transferTimeout, l.charge
 	l.init(a, l)
 	return l, err
 }
@@ -66,7 +67,7 @@ func (l *link) charge(bytes int) { l.agent.links.charge(l, bytes) }
 // cut ends the stream from any goroutine.
 func (l *link) cut() {
 	if !l.cutOff.Swap(true) {
-		go l.socket.Close() // that waits for any write
+		go l.socket.Close() // the caller may be in a write of its own
 	}
 }
 
@@ -82,7 +83,7 @@ func (a *Agent) serveLocal(conn net.Conn, token string, filesUsed float64) {
 	if unix, ok := conn.(*net.UnixConn); ok {
 		go l.watchOpener(ctx, unix)
 	}
-	l.serve(func(hello *stream.Call) (maxCalls int, _ error) {
+	l.open(func(hello *stream.Call) (maxCalls int, _ error) {
 		if token != "" && subtle.ConstantTimeCompare([]byte(hello.Text), []byte(token)) != 1 {
 			return 0, agentlink.ErrNoToken
 		} else if filesUsed > waitersShare {
@@ -90,6 +91,7 @@ func (a *Agent) serveLocal(conn net.Conn, token string, filesUsed float64) {
 		}
 		return a.limits.Grants, nil
 	})
+	l.read()
 }
 
 // watchOpener cuts the holds of a dead caller short, whose forked child can keep the connection open.
@@ -112,27 +114,41 @@ func (l *link) watchOpener(ctx context.Context, conn *net.UnixConn) {
 	}
 }
 
-// serve reads the stream until it ends. The function decides on its Hello.
-func (l *link) serve(welcome func(hello *stream.Call) (maxCalls int, _ error)) {
+// open waits for the stream's Hello, on which the function decides. Read must follow.
+func (l *link) open(welcome func(hello *stream.Call) (maxCalls int, _ error)) {
 	l.agent.links.add(l)
-	defer l.agent.links.remove(l)
-	defer l.cut()
-	in := &arrivals{Reader: stream.Reader{From: l.conn, Max: stream.MaxText + 16}, link: l}
-	defer in.count(0)
-	err := l.greet(in, welcome)
-	for in.Max = stream.MaxCall; err == nil; {
-		var m stream.Message
-		if m, err = in.next(); err == nil {
-			err = l.receive(m, in.at)
+	l.in = arrivals{Reader: stream.Reader{From: l.conn, Max: stream.MaxText + 16}, link: l}
+	l.in.err = l.greet(&l.in, welcome)
+	l.in.Max = stream.MaxCall
+}
+
+// read takes calls until the stream ends, which it reports. On a socket that is polled it also returns when no more have come.
+func (l *link) read() (over bool) {
+	in := &l.in
+	for in.err == nil {
+		m, err := in.next()
+		if err == eager.ErrLater { //nolint:errorlint // TLS passes it on as it is
+			return false
+		} else if in.err = err; err == nil {
+			in.err = l.receive(m, in.at)
 		}
 	}
-	if refused, is := errors.AsType[refusal](err); is {
+	if refused, is := errors.AsType[refusal](in.err); is {
 		l.dismiss(refused.error)
-		_, _ = io.Copy(io.Discard, l.socket.Conn)
+		if _, err := io.Copy(io.Discard, l.socket); errors.Is(err, eager.ErrLater) {
+			return false
+		}
 	}
 	l.mu.Lock()
-	defer l.mu.Unlock()
 	l.close()
+	l.mu.Unlock()
+	in.count(0)
+	l.cut()
+	l.agent.links.remove(l)
+	if g := l.guest; g != nil && g.key != nil {
+		g.keys.leave(l, g.key)
+	}
+	return true
 }
 
 // refusal ends a stream whose caller can still be told why.
@@ -182,6 +198,7 @@ type arrivals struct {
 	at      time.Duration // of the last read
 	timed   bool
 	counted int
+	err     error // that has ended them
 }
 
 func (in *arrivals) next() (stream.Message, error) {
@@ -196,7 +213,7 @@ func (in *arrivals) next() (stream.Message, error) {
 			return m, nil
 		}
 		if in.count(in.Partial()); in.counted > 0 && !in.timed {
-			in.awaitUntil(time.Now().Add(in.link.socket.timeout))
+			in.awaitUntil(time.Now().Add(in.link.socket.Timeout))
 		}
 		if err := in.Fill(); err != nil {
 			return nil, err
@@ -287,6 +304,7 @@ func (l *link) left(c *call) {
 	if l.guest != nil {
 		l.guest.weigh(-weightOf(c))
 	}
+	l.rest()
 	if c.kept > 0 {
 		l.kept -= c.kept
 		l.charge(-c.kept)
@@ -299,7 +317,7 @@ func (l *link) left(c *call) {
 
 func (l *link) mayRead(c *call) error {
 	switch {
-	case len(l.out)+int(l.socket.unread.Load()) >= linkBytes:
+	case len(l.out)+l.socket.Unread() >= linkBytes:
 		return errBehind
 	case c.Kind == stream.Acquire && l.kept >= linkBytes:
 		return errKept
@@ -384,5 +402,5 @@ func (l *link) flush(spare []byte) []byte {
 func (l *link) unsent() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return !l.cutOff.Load() && (l.queued || l.flushing || l.socket.unread.Load() > 0)
+	return !l.cutOff.Load() && (l.queued || l.flushing || l.socket.Unread() > 0)
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/host/ask"
+	"github.com/lockledger/lockledger/internal/host/eager"
 	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/host/shell"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -38,17 +39,18 @@ var errShare = fmt.Errorf("%w: this caller or its key has its share of --max-gra
 type network struct {
 	keys     keys
 	standing standing
+	poller   *eager.Poller
 
 	barred      atomic.Bool // the cluster denies the agent itself
 	newlyBarred chan struct{}
 }
 
 // serveNetwork returns once the links that it accepts need it no more, which is when until ends.
-func (a *Agent) serveNetwork(accepting, until context.Context, l net.Listener) {
+func (a *Agent) serveNetwork(accepting, until context.Context, l net.Listener, poller *eager.Poller) {
 	var files syscall.Rlimit
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // it fails only for an unknown resource
 	limit, member := int(min(files.Cur, math.MaxInt32)), unwaited.Member(a.sessions.usual)
-	n := &network{newlyBarred: make(chan struct{}, 1), keys: keys{member: member, files: int(waitersShare * float64(limit)), byCert: map[cluster.Credential]*key{}, arrived: make(chan struct{})}}
+	n := &network{poller: poller, newlyBarred: make(chan struct{}, 1), keys: keys{member: member, files: int(waitersShare * float64(limit)), byCert: map[cluster.Credential]*key{}, arrived: make(chan struct{})}}
 	n.standing.keys, n.standing.patience = &n.keys, blindAfter
 	n.standing.heard.Store(int64(clock()))
 	a.health.standing.Store(&n.standing)
@@ -65,7 +67,7 @@ func (a *Agent) serveNetwork(accepting, until context.Context, l net.Listener) {
 		Config: func() (*tls.Config, error) { return profiles.ServerTLS(member.Newest()) },
 		Begin: func(raw net.Conn) (net.Conn, func(*tls.Conn), error) {
 			link, err := a.newLink(raw)
-			return &link.socket, func(t *tls.Conn) { n.serve(link, t) }, err
+			return link.socket, func(t *tls.Conn) { n.serve(link, t) }, err
 		},
 		Failed: func(err error) {
 			if !errors.Is(err, io.EOF) { // a probe of the port
@@ -91,11 +93,9 @@ func (n *network) serve(l *link, t *tls.Conn) {
 		err = fmt.Errorf("%w: a %s's key makes no calls", lockledger.ErrDenied, who.Role)
 	}
 	if err == nil {
-		if l.guest.key, err = n.keys.join(l, who); err == nil {
-			defer n.keys.leave(l, l.guest.key)
-		}
+		l.guest.key, err = n.keys.join(l, who)
 	}
-	l.serve(func(hello *stream.Call) (maxCalls int, _ error) {
+	l.open(func(hello *stream.Call) (maxCalls int, _ error) {
 		if err := cmp.Or(err, n.keys.noteProgram(l, hello.Program)); err != nil {
 			return 0, err
 		} else if n.barred.Load() {
@@ -108,6 +108,9 @@ func (n *network) serve(l *link, t *tls.Conn) {
 		}
 		return (l.agent.limits.Grants + 2) / 3, n.keys.denied(l.guest.key)
 	})
+	if !n.poller.Add(l.socket, l.read) {
+		l.read()
+	}
 }
 
 func weightOf(c *call) int64 {

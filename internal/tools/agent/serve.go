@@ -19,6 +19,7 @@ import (
 	"connectrpc.com/grpcreflect"
 
 	"github.com/lockledger/lockledger/internal/host/agentlink"
+	"github.com/lockledger/lockledger/internal/host/eager"
 	"github.com/lockledger/lockledger/internal/tools/agent/agentpb"
 )
 
@@ -35,7 +36,7 @@ type Listener struct {
 // returns when the agent can be closed without taking a lock from under one.
 // If network is not nil, it serves enrolled keys there. If admin is not, it serves health and metrics there to anybody.
 func (a *Agent) Serve(ctx context.Context, l *Listener, network, admin net.Listener) error {
-	failed, open := make(chan error, 2), &files{place: map[net.Conn]*list.Element{}}
+	failed, open := make(chan error, 3), &files{place: map[net.Conn]*list.Element{}}
 	start := func(l net.Listener, rest http.Handler) *http.Server {
 		mux := http.NewServeMux()
 		a.health.mount(mux) // needs no token, which few probes can send
@@ -64,7 +65,11 @@ func (a *Agent) Serve(ctx context.Context, l *Listener, network, admin net.Liste
 		defer serving.Wait()
 		until, end := context.WithCancel(context.Background())
 		defer end()
-		serving.Go(func() { a.serveNetwork(a.room.stopping, until, network) })
+		if poller, err := eager.NewPoller(until); err != nil {
+			failed <- err
+		} else {
+			serving.Go(func() { a.serveNetwork(a.room.stopping, until, network, poller) })
+		}
 	}
 	var err error
 	select {

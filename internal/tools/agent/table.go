@@ -86,6 +86,14 @@ func (t *table) setAlarm(at time.Duration) {
 	}
 }
 
+// rest takes back the alarm of a table that is empty. Thousands of callers with one call each would otherwise have it ring for nothing.
+func (t *table) rest() {
+	if len(t.calls)+len(t.lost) == 0 && t.alarmAt != 0 {
+		t.alarm.Stop()
+		t.alarmAt = 0
+	}
+}
+
 // sweep deals with all that is due. The alarm is never put off when a call ends, so it often finds nothing.
 func (t *table) sweep() {
 	t.mu.Lock()

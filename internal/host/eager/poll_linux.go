@@ -1,0 +1,148 @@
+package eager
+
+import (
+	"context"
+	"errors"
+	"os"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// Two looks at the sockets are at least this far apart. To wake a thread for each message costs its sender and
+	// its reader more than the message does. See journal/many-links.md.
+	beat = 400 * time.Microsecond
+	// One goroutine reads up to this many sockets in a row, which takes about a beat.
+	socketsInRow = 32
+	// An idle poller looks this often whether it is to end.
+	idleMs = 500
+)
+
+// Poller reads many quiet sockets, which then need no goroutines.
+type Poller struct {
+	timer *os.File // Go's own timers count whole milliseconds in an idle process
+	clock int      // its descriptor
+
+	mu      sync.Mutex
+	set     int // of epoll, or -1 once that is closed
+	sockets map[int32]*polled
+}
+
+// NewPoller returns one that runs until ctx ends.
+func NewPoller(ctx context.Context) (*Poller, error) {
+	set, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, os.NewSyscallError("epoll_create1", err)
+	}
+	clock, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
+	if err != nil {
+		return nil, errors.Join(os.NewSyscallError("timerfd_create", err), unix.Close(set))
+	}
+	p := &Poller{timer: os.NewFile(uintptr(clock), "beat"), clock: clock, set: set, sockets: map[int32]*polled{}}
+	go p.run(ctx, set)
+	return p, nil
+}
+
+// Add is for a socket's reader. If it is true, the poller calls read from then on whenever there may be something
+// to read, never twice at once. That must read until ErrLater, or else report that it wants no more calls.
+func (p *Poller) Add(s *Socket, read func() (over bool)) bool {
+	e := &polled{poller: p, socket: s, reader: read}
+	e.notices.Store(1)
+	if !p.take(e) {
+		return false
+	}
+	e.serve(aside)
+	return true
+}
+
+// take moves a socket to a descriptor that Go does not know. Otherwise each message would still wake Go's own poller.
+func (p *Poller) take(e *polled) bool {
+	s := e.socket
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.behind {
+		return false
+	}
+	var err error
+	if s.raw.Control(func(fd uintptr) { e.fd, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) }) != nil || err != nil {
+		return false
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(e.fd)}
+	if unix.EpollCtl(p.set, unix.EPOLL_CTL_ADD, e.fd, &event) != nil {
+		_ = unix.Close(e.fd) // the socket stays open
+		return false
+	}
+	p.sockets[event.Fd], s.polled = e, e
+	s.Conn.Close()
+	return true
+}
+
+func (p *Poller) remove(fd int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	delete(p.sockets, int32(fd))
+	_ = unix.EpollCtl(p.set, unix.EPOLL_CTL_DEL, fd, nil) // it fails only once the poller has ended
+}
+
+func (p *Poller) run(ctx context.Context, set int) {
+	defer p.end()
+	events := make([]unix.EpollEvent, 32*socketsInRow)
+	var lot []*polled
+	for waitMs := 0; ctx.Err() == nil; {
+		n, _ := unix.EpollWait(set, events, waitMs) // only a signal makes it fail
+		if n <= 0 {
+			runtime.Gosched() // the wait keeps its thread, and with it what the readers have made ready
+			waitMs = idleMs
+			continue
+		}
+		began := time.Now()
+		lot, waitMs = p.noticed(events[:n], lot[:0]), 0
+		own := lot
+		for ; len(own) > socketsInRow; own = own[socketsInRow:] {
+			go serveAll(slices.Clone(own[:socketsInRow]))
+		}
+		if serveAll(own); n < len(events) {
+			p.sleep(beat - time.Since(began))
+		}
+	}
+}
+
+// noticed appends the sockets that have something to read, and nobody to do so.
+func (p *Poller) noticed(events []unix.EpollEvent, lot []*polled) []*polled {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, event := range events {
+		if e := p.sockets[event.Fd]; e != nil && e.notice(event.Events&^(unix.EPOLLIN|unix.EPOLLOUT) != 0) {
+			lot = append(lot, e)
+		}
+	}
+	return lot
+}
+
+func serveAll(lot []*polled) {
+	for _, e := range lot {
+		e.serve(inRow)
+	}
+	clear(lot)
+}
+
+func (p *Poller) sleep(d time.Duration) {
+	var expiries [8]byte
+	if d > 0 && unix.TimerfdSettime(p.clock, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(d))}, nil) == nil {
+		_, _ = p.timer.Read(expiries[:]) // any failure only ends the sleep
+	}
+}
+
+func (p *Poller) end() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	_ = unix.Close(p.set) // nothing is lost if it fails
+	p.set = -1
+	p.timer.Close()
+}

@@ -1,0 +1,147 @@
+// Package eager has sockets that never wait for their peers, so that one goroutine can serve thousands.
+package eager
+
+import (
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+// Socket is a connection whose Write never waits. What the kernel does not take at once goes to a goroutine.
+type Socket struct {
+	net.Conn
+	// Timeout, unless it is zero, closes the connection if a lot of the backlog stays unread for so long.
+	Timeout time.Duration
+	// Charge is told by how many bytes the backlog has changed. It must not call the socket.
+	Charge func(bytes int)
+
+	raw    syscall.RawConn
+	unread atomic.Int64
+
+	mu      sync.Mutex
+	backlog net.Buffers
+	behind  bool    // the goroutine runs
+	polled  *polled // takes the place of Conn. Only the reader sets it.
+}
+
+// New takes over a connection of package net.
+func New(conn net.Conn) (*Socket, error) {
+	raw, err := conn.(syscall.Conn).SyscallConn()
+	return &Socket{Conn: conn, raw: raw, Charge: func(int) {}}, err
+}
+
+// Unread is how many bytes the kernel has yet to take.
+func (s *Socket) Unread() int { return int(s.unread.Load()) }
+
+func (s *Socket) Write(b []byte) (int, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	rest := b
+	if !s.behind {
+		n, err := s.writeNow(b)
+		if err != nil {
+			return 0, err
+		}
+		rest = b[n:]
+	}
+	if len(rest) > 0 {
+		s.backlog = append(s.backlog, append([]byte(nil), rest...))
+		s.unread.Add(int64(len(rest)))
+		if s.Charge(len(rest)); !s.behind {
+			s.behind = true
+			go s.catchUp()
+		}
+	}
+	return len(b), nil
+}
+
+// writeNow fails only on a closed socket. The goroutine meets any other lasting error again.
+func (s *Socket) writeNow(b []byte) (int, error) {
+	if s.polled != nil {
+		return s.polled.write(b)
+	}
+	var n int
+	err := s.raw.Write(func(fd uintptr) bool {
+		n = write(fd, b)
+		return true
+	})
+	return n, err
+}
+
+// write returns how many bytes the kernel has taken.
+func write(fd uintptr, b []byte) int {
+	n, _ := WriteNow(fd, b)
+	return max(n, 0)
+}
+
+// waiting is a connection whose Write waits.
+type waiting interface {
+	io.Writer
+	SetWriteDeadline(time.Time) error
+}
+
+func (s *Socket) catchUp() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var to waiting = s.Conn
+	if s.polled != nil {
+		to = s.polled.waiting()
+	}
+	for len(s.backlog) > 0 {
+		lot, size := s.backlog, s.Unread()
+		s.backlog = nil
+		s.mu.Unlock()
+		if s.Timeout != 0 {
+			_ = to.SetWriteDeadline(time.Now().Add(s.Timeout)) // it fails only on a closed connection
+		}
+		if _, err := lot.WriteTo(to); err != nil {
+			s.Close()
+		}
+		s.unread.Add(int64(-size))
+		s.Charge(-size)
+		s.mu.Lock()
+	}
+	s.behind = false
+	_ = to.SetWriteDeadline(time.Time{}) // likewise
+}
+
+// Read is for one goroutine at a time. It waits for bytes, unless a Poller has the socket.
+func (s *Socket) Read(b []byte) (int, error) {
+	if s.polled == nil {
+		return s.Conn.Read(b)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.polled.read(b)
+}
+
+// SetReadDeadline is for the reader. A socket that a Poller has is closed at that time.
+func (s *Socket) SetReadDeadline(t time.Time) error {
+	if s.polled == nil {
+		return s.Conn.SetReadDeadline(t)
+	}
+	s.polled.closeAt(t)
+	return nil
+}
+
+// Close drops any backlog.
+func (s *Socket) Close() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.polled != nil {
+		return s.polled.close()
+	}
+	return s.Conn.Close()
+}
+
+// ErrLater is the error of a Read that would have to wait. TLS can go on after it.
+var ErrLater net.Error = later{}
+
+type later struct{}
+
+func (later) Error() string   { return "no bytes have arrived" }
+func (later) Timeout() bool   { return true }
+func (later) Temporary() bool { return true }
