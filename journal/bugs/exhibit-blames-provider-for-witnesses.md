@@ -41,9 +41,11 @@ A history now goes by [the same rule](../../docs/audit.md#how-a-batch-is-dated).
 |---|---|
 | No lower end for SEEN while a witness is unheard | A provider could then hide that its batch was late, by leaving out one witness's times. |
 | Each witness's own measure of its sync, as before | It dated three stalled disks exactly. But two of those may be fast clocks that signed long before. |
-| An upper end from the later batch that logs the certificate | It is sound, and would keep exact times beside a witness that is down or paused. A maker would have to add that batch's outline and times, which are often in the next stretch. It is not built. |
 
 **Tests.** `TestADelayThatEqualsAClocksErrorMisdatesNoExhibit` now draws 100,000 stories of pauses, stalled disks, wrong clocks and unheard witnesses, and compares each bound with the truth.
 Five rows of `TestAnExhibitDatesNoCertificateBeforeItsMajoritySigned` and two tests of what a maker can take out wanted a time that a wrong clock could have given. They now want the exact range.
 
-**Cost.** One witness that is over 100 ms late gives CERTIFIED a range, and one that is down leaves it "or later". Such a step no longer proves that the provider sat on a certificate.
+**The log's own bound.** That rule alone left every step "or later" while one witness was down, so that none could show a provider's delay. But a certificate exists before the batch that logs it, and of a majority's times for that batch one is right.
+So a maker now adds that batch's outline to a step that has no one time. The format is the same, and earlier verifiers ignore it. `TestTheLogBoundsACertificatesTimeWhileWitnessesAreDown` checks that.
+
+**Cost.** One witness that is down or over 100 ms late gives CERTIFIED a range, as a rule of up to 50 ms. It stays "or later" if that batch is in the archive's next stretch, and a leader can widen it by logging late.

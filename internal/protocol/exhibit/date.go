@@ -63,9 +63,14 @@ func (p *Part) ownCertificate() bool {
 func (p *Part) NeedsOutlines() bool { return wire.ExhibitOutlines.In(p.Headers[0].Rules) }
 
 // date also reports whether the exhibit has all that a maker must give for it.
-func (e *Exhibit) date(f *cluster.File, p *Part, times []wire.Times, settles map[sig.Hash]uint64) (_ When, proved bool) {
+func (e *Exhibit) date(f *cluster.File, p *Part, times []wire.Times, settles map[sig.Hash]uint64, logs []logging) (_ When, proved bool) {
 	first := &p.Headers[0]
-	if when, ok := WhenHandled(p.handled(times), &f.At(first.Epoch).Shards[first.Shard]); ok {
+	if when, ok := WhenHandled(p.handled(times), shardOf(f, first)); ok {
+		for _, l := range logs {
+			if l.settles >= first.Index {
+				when.loggedIn(l.When)
+			}
+		}
 		return when, true
 	}
 	outlined := !p.NeedsOutlines() || !slices.ContainsFunc(p.Headers[1:], func(h wire.Header) bool {
@@ -77,6 +82,30 @@ func (e *Exhibit) date(f *cluster.File, p *Part, times []wire.Times, settles map
 	}
 	// Only another shard's writes can put values into an outline.
 	return When{}, len(f.Shards) > 1 && slices.Contains(e.Withheld, first.Index)
+}
+
+func shardOf(f *cluster.File, h *wire.Header) *cluster.Shard { return &f.At(h.Epoch).Shards[h.Shard] }
+
+// logging is a certified batch that has an earlier one's certificate.
+type logging struct {
+	When
+	settles uint64
+}
+
+// loggings lists those that the exhibit outlines and dates.
+func (e *Exhibit) loggings(f *cluster.File, times []wire.Times, settles map[sig.Hash]uint64) (all []logging) {
+	for i := range e.Parts {
+		for j := range e.Parts[i].Headers {
+			h := e.Parts[i].Headers[j : j+1]
+			if settles[h[0].Body] == 0 {
+				continue
+			}
+			if when, ok := WhenHandled((&Part{Headers: h}).handled(times), shardOf(f, &h[0])); ok {
+				all = append(all, logging{when, settles[h[0].Body]})
+			}
+		}
+	}
+	return all
 }
 
 // certifiedTimes returns the times that end at a batch of any part. A shard has one certified log, so they speak of that.

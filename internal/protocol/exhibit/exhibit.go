@@ -32,7 +32,7 @@ type Exhibit struct {
 	Parts   []Part // in the order of the log
 	// Times say when the witnesses saw the parts' batches, and when they signed. A certificate gives only the first.
 	Times []wire.Times
-	// Outlines show, where those are too few, that the log had no earlier certificate.
+	// Outlines show, where those are too few, that the log had no earlier certificate. Where they leave its time open, one shows the batch that logs it.
 	Outlines []wire.Outline
 	// Withheld are the batches whose outlines would hold values. That is the maker's word, so their steps get no time at all.
 	Withheld []uint64

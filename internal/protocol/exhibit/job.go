@@ -73,9 +73,10 @@ func milliseconds(d time.Duration) float64 { return float64(d.Microseconds()) / 
 func (e *Exhibit) read(f *cluster.File) (*Job, error) {
 	job := &Job{ID: string(e.Job[1:]), Shard: f.ShardOf(e.Job)}
 	arrivals, times, settles, endings := e.arrivals(), e.certifiedTimes(f), e.settles(), e.endings()
+	logs := e.loggings(f, times, settles)
 	for i := range e.Parts {
 		p := &e.Parts[i]
-		when, proved := e.date(f, p, times, settles)
+		when, proved := e.date(f, p, times, settles, logs)
 		if !proved && len(p.Entries) > 0 {
 			return nil, errors.New("a step's time has been taken out, or replaced by that of a later certificate")
 		}

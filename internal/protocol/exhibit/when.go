@@ -70,6 +70,17 @@ func WhenHandled(all []wire.Handled, shard *cluster.Shard) (_ When, ok bool) {
 	return when, true
 }
 
+// loggedIn narrows when a batch was certified, by when a later one was seen that logs a certificate for it.
+func (w *When) loggedIn(later When) {
+	by := cmp.Or(later.Seen, later.SeenNoLaterThan)
+	if !w.Certified.IsZero() || !w.NoLaterThan.IsZero() && w.NoLaterThan.Before(by) {
+		return
+	}
+	if w.NoLaterThan = by; by.Before(w.NoEarlierThan) { // even right clocks differ a little
+		w.NoLaterThan = w.NoEarlierThan
+	}
+}
+
 func agree(earliest, latest int64) bool { return latest-earliest <= int64(wire.ClocksAgree) }
 
 func (w *When) seen() date { return date{w.Seen, w.SeenNoEarlierThan, w.SeenNoLaterThan} }

@@ -298,7 +298,8 @@ type extension struct {
 // must lead there. Those may be thousands, so a later part takes them over from an earlier one.
 func (f *finder) date(step *follow.Step, p *exhibit.Part) {
 	s := step.Stretch
-	if _, dated := whenHandled(step); !dated {
+	when, dated := whenHandled(step)
+	if !dated {
 		f.outline(s.Batches[step.Offset:][1:len(p.Headers)], p)
 		return
 	}
@@ -306,6 +307,9 @@ func (f *finder) date(step *follow.Step, p *exhibit.Part) {
 		return x.headers[0].Index <= t.Last.Index && t.Last.Index < step.Header.Index
 	}) {
 		f.Parts[x.part].Headers, f.Parts[x.part].Certificate = x.headers, x.certificate
+	}
+	if when.Certified.IsZero() {
+		f.outlineLogging(step, p)
 	}
 	f.extended = extension{s, len(f.Parts), p.Headers, p.Certificate}
 	p.Headers, p.Certificate = nil, s.Settlement.Certificate
@@ -317,6 +321,26 @@ func (f *finder) date(step *follow.Step, p *exhibit.Part) {
 			f.Times = append(f.Times, t)
 		}
 	}
+}
+
+// outlineLogging adds the first batch that logs a certificate for the part's. Its time bounds that of the certificate, whatever witnesses are late or down.
+func (f *finder) outlineLogging(step *follow.Step, p *exhibit.Part) {
+	rest := step.Stretch.Batches[step.Offset:]
+	i := slices.IndexFunc(rest, func(b *replica.Batch) bool {
+		return b.Parsed.Settles != nil && b.Parsed.Settles.Position.Index >= step.Header.Index && !carriesWrites(b)
+	})
+	if i < 0 {
+		return
+	}
+	if outline := rest[i].Parsed.Outline(); len(f.Outlines) == 0 || f.Outlines[len(f.Outlines)-1].Hash() != outline.Hash() {
+		f.Outlines = append(f.Outlines, outline)
+	}
+	headers, certificate := step.Stretch.Certify(step.Offset + i)
+	p.Headers, p.Certificate = nil, certificate
+	for _, b := range rest[:i] {
+		p.Headers = append(p.Headers, b.Header)
+	}
+	p.Headers = append(p.Headers, headers...)
 }
 
 // outline shows that the batches between a part's and its certificate's log no earlier one. If that would show values, it withholds the time.

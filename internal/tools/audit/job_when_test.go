@@ -137,3 +137,33 @@ func TestAnExhibitHasTheRestOfALongStretchOnlyOnce(t *testing.T) {
 		t.Errorf("%+v", step)
 	}
 }
+
+// Two of five are down, and the batch after each step logs its certificate.
+func TestTheLogBoundsACertificatesTimeWhileWitnessesAreDown(t *testing.T) {
+	for name, slow := range map[string]int64{"right clocks": 0, "a signer is paused for as long as its clock is slow": 5000 * ms} {
+		l := lt.New(t, cluster.Generate(1, 5, 1, 1))
+		sent := map[uint64]int64{}
+		for n := range wire.ShortID(2) {
+			sent[l.Stamp(l.Worker(n+1).Frame(lt.Acquire(1, lock.Exclusive, jobName), wire.Op{Verb: wire.Release, Number: 1})).Header.Index] = l.Now
+			for _, later := range []int64{slow + 5*ms, 60_000 * ms} {
+				l.Now += later
+				sent[l.Stamp().Header.Index] = l.Now
+			}
+		}
+		stretch := followtest.Stretch(l, 1, len(l.Batches))
+		for n := range 3 {
+			followtest.Time(l, stretch, n, func(index uint64) wire.Handled { return wire.Handled{Seen: sent[index], Signed: sent[index] + ms} })
+		}
+		kept := newShelf(t, l)
+		kept.add(stretch)
+		_, job := kept.job(nil)
+		for _, a := range job.Attempts {
+			if s := a.Steps[0]; s.NoEarlierThan.UnixNano() != sent[s.Batch]+ms || s.NoLaterThan.UnixNano() != sent[s.Batch]+slow+5*ms {
+				t.Errorf("%s: %+v", name, s.When)
+			}
+		}
+		if len(job.Attempts) != 2 {
+			t.Errorf("%s: %d attempts", name, len(job.Attempts))
+		}
+	}
+}
