@@ -18,16 +18,21 @@ type idDigest [12]byte
 
 const idRoute, idMemo = 12, 20
 
-// digestOf takes other bytes of the hash than a route does.
-func digestOf(name []byte) idDigest {
-	sum := sig.Sum(name)
-	return idDigest(sum[8:])
-}
+func digestOf(name []byte) idDigest { return digestIn(new(sig.Sum(name))) }
+
+// digestIn takes other bytes of a name's hash than a route does.
+func digestIn(sum *sig.Hash) idDigest { return idDigest(sum[8:]) }
 
 func newSpentID(name []byte, memo wire.Memo) (id spentID) {
-	*(*idDigest)(id[:]), *(*wire.Memo)(id[idMemo:]) = digestOf(name), memo
-	binary.BigEndian.PutUint64(id[idRoute:], cluster.Route(name))
+	id.name(name, new(sig.Sum(name)))
+	*(*wire.Memo)(id[idMemo:]) = memo
 	return id
+}
+
+// name sets all but the memo, given the name's hash.
+func (id *spentID) name(name []byte, sum *sig.Hash) {
+	*(*idDigest)(id[:]) = digestIn(sum)
+	binary.BigEndian.PutUint64(id[idRoute:], cluster.RouteGiven(name, (*[32]byte)(sum)))
 }
 
 func (id *spentID) route() uint64 { return binary.BigEndian.Uint64(id[idRoute:]) }
@@ -97,6 +102,23 @@ func (t *spentIDs) newSearch(name []byte, from uint64) search {
 	s := search{name: name, id: newSpentID(name, wire.Memo{}), from: from}
 	s.hash = t.hash(&s.id)
 	return s
+}
+
+// begin is newSearch for searches that have only their names and numbers. It hashes those together.
+func (t *spentIDs) begin(searches []search, h *sig.Hasher) {
+	for i := range searches {
+		h.AddAny((*sig.Hash)(&searches[i].id), searches[i].name)
+	}
+	h.Flush()
+	for i := range searches {
+		s := &searches[i]
+		sum := sig.Hash(s.id)
+		s.id = spentID{}
+		s.id.name(s.name, &sum)
+	}
+	for i := range searches { // by itself, or it would wait for those writes
+		searches[i].hash = t.hash(&searches[i].id)
+	}
 }
 
 // find looks among the ids that the search has not seen.

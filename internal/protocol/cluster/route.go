@@ -22,13 +22,25 @@ func (f *File) ShardAt(route uint64) uint16 { return uint16(route % uint64(len(f
 
 // Route is all of a name that chooses its shard, however many there are.
 func Route(name []byte) uint64 {
+	sum := sha256.Sum256(routed(name))
+	return binary.BigEndian.Uint64(sum[:])
+}
+
+// RouteGiven is Route for a caller that has the SHA-256 of the whole name.
+func RouteGiven(name []byte, sum *[sha256.Size]byte) uint64 {
+	if len(routed(name)) < len(name) {
+		return Route(name)
+	}
+	return binary.BigEndian.Uint64(sum[:])
+}
+
+func routed(name []byte) []byte {
 	if _, rest, ok := bytes.Cut(name, []byte("{")); ok {
 		if tag, _, ok := bytes.Cut(rest, []byte("}")); ok && len(tag) > 0 {
-			name = tag
+			return tag
 		}
 	}
-	sum := sha256.Sum256(name)
-	return binary.BigEndian.Uint64(sum[:])
+	return name
 }
 
 // Probes names one record in each shard, to lock as a test that the shard serves.
