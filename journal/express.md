@@ -121,6 +121,8 @@ So we also timed the benchmark with 40 MiB written between batches. There the tr
 
 ## Not built
 
+[Later work](replay-in-a-burst.md) came back to each of these.
+
 - **A release that touches no record.** It is the largest gap to the trial. Every reader of a record would have to work out the missing entry, and checkpoints would have to learn of releases in another way.
 - **Lone tickets within a firm request.** They would keep the express steps for the free records of a wide read.
 - **Seats for a crowd.** With 25,000 sessions a grant takes about 4 µs, and express steps gained a tenth of that: two fifths go into ending and charging parts, and a quarter into admitting and accepting frames.

@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sys/cpu"
 )
 
-// This file hashes sixteen messages at once, one in each lane of AVX-512.
+// This file hashes sixteen messages at once, one in each lane of AVX-512. See journal/replay-in-a-burst.md.
 
 var hashesWide = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW
 
