@@ -2,6 +2,7 @@ package lockledger_test
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"flag"
 	"fmt"
@@ -17,6 +18,7 @@ import (
 	"github.com/lockledger/lockledger/internal/core/listing"
 	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/host/profiles"
+	"github.com/lockledger/lockledger/internal/host/shell"
 	"github.com/lockledger/lockledger/internal/lab/falseagent"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
@@ -414,5 +416,27 @@ func TestAnApplyKeepsItsLimitBehindAnAgent(t *testing.T) {
 	agent.Close()
 	for !errors.Is(w.ApplyWithin(b.ctx, 100*time.Millisecond, pay), session.ErrLate) { // the first may find the stream open
 		b.check(b.ctx.Err())
+	}
+}
+
+func TestAnAgentThatIsBusyWithHandshakesIsDialledAgain(t *testing.T) {
+	t.Parallel()
+	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Agents: new(1)})
+	busy, err := tls.Listen("tcp", "127.0.0.1:0", &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return nil, shell.ErrBusy }})
+	b.check(err)
+	defer busy.Close()
+	const tries = 3
+	ctx, giveUp := context.WithCancel(b.ctx)
+	go func() {
+		defer giveUp()
+		for range tries {
+			if conn, err := busy.Accept(); err == nil {
+				_, _ = conn.Read(make([]byte, 1))
+				conn.Close()
+			}
+		}
+	}()
+	if _, err := lockledger.Open(ctx, b.cluster.Profile(), lockledger.WithAgents(busy.Addr().String())); !errors.Is(err, context.Canceled) || errors.Is(err, lockledger.ErrDenied) {
+		t.Errorf("Open gives %v", err)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/lockledger/lockledger/internal/host/ask"
 	"github.com/lockledger/lockledger/internal/host/changes"
 	"github.com/lockledger/lockledger/internal/host/profiles"
+	"github.com/lockledger/lockledger/internal/host/shell"
 	"github.com/lockledger/lockledger/internal/protocol/books"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/verify"
@@ -162,7 +163,7 @@ func errorOf(r books.Refusal) error {
 func (c Client) failed(ctx context.Context, err error) error {
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
-	} else if alert, ok := errors.AsType[*net.OpError](err); ok && alert.Op == "remote error" {
+	} else if shell.RefusesGuest(err) {
 		return fmt.Errorf("%w: the book at %s refuses this profile's certificate: %w", session.ErrDenied, c.Address, err)
 	}
 	return fmt.Errorf("%w: the book at %s: %s", session.ErrUnavailable, c.Address, err.Error())

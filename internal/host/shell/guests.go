@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"io"
 	"net"
+	"strings"
 )
 
 // Guests accepts TLS links that belong to no core, such as an agent's. Their handshakes are bounded as a node's are.
@@ -21,6 +22,9 @@ type Guests struct {
 func ListenForGuests(ctx context.Context, address string) (net.Listener, error) {
 	return listen(ctx, address)
 }
+
+// RefusesGuest reports whether a dial has failed for the dialler's certificate. A server with too many handshakes sends an alert too.
+func RefusesGuest(err error) bool { return strings.Contains(alert(err), "certificate") }
 
 // Serve accepts until ctx ends. The socket must be closed then.
 func (g *Guests) Serve(ctx context.Context, socket net.Listener, files int) {

@@ -18,6 +18,7 @@ import (
 	"github.com/lockledger/lockledger/internal/host/ask"
 	"github.com/lockledger/lockledger/internal/host/eager"
 	"github.com/lockledger/lockledger/internal/host/profiles"
+	"github.com/lockledger/lockledger/internal/host/shell"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/stream"
 )
@@ -59,7 +60,7 @@ func (a *Agents) connect(ctx context.Context, n int) (*conn, error) {
 	if known := a.Member.Newest().File; errors.Is(err, cluster.ErrForeign) && ask.CatchUp(ctx, a.Member).File.Set() > known.Set() {
 		err = c.dial(ctx)
 	}
-	if alert, ok := errors.AsType[*net.OpError](err); ok && alert.Op == "remote error" {
+	if shell.RefusesGuest(err) {
 		err = fmt.Errorf("%w: it refuses this profile's certificate: %w", session.ErrDenied, err)
 	}
 	if err != nil {
