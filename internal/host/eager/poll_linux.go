@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/lockledger/lockledger/internal/base/nap"
 )
 
 const (
@@ -24,8 +26,7 @@ const (
 
 // Poller reads many quiet sockets, which then need no goroutines.
 type Poller struct {
-	timer *os.File // Go's own timers count whole milliseconds in an idle process
-	clock int      // its descriptor
+	alarm *nap.Alarm
 
 	mu      sync.Mutex
 	set     int // of epoll, or -1 once that is closed
@@ -38,11 +39,11 @@ func NewPoller(ctx context.Context) (*Poller, error) {
 	if err != nil {
 		return nil, os.NewSyscallError("epoll_create1", err)
 	}
-	clock, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
+	alarm, err := nap.NewAlarm()
 	if err != nil {
-		return nil, errors.Join(os.NewSyscallError("timerfd_create", err), unix.Close(set))
+		return nil, errors.Join(err, unix.Close(set))
 	}
-	p := &Poller{timer: os.NewFile(uintptr(clock), "beat"), clock: clock, set: set, sockets: map[int32]*polled{}}
+	p := &Poller{alarm: alarm, set: set, sockets: map[int32]*polled{}}
 	go p.run(ctx, set)
 	return p, nil
 }
@@ -107,8 +108,9 @@ func (p *Poller) run(ctx context.Context, set int) {
 		for ; len(own) > socketsInRow; own = own[socketsInRow:] {
 			go serveAll(slices.Clone(own[:socketsInRow]))
 		}
-		if serveAll(own); n < len(events) {
-			p.sleep(beat - time.Since(began))
+		serveAll(own)
+		if left := beat - time.Since(began); left > 0 && n < len(events) {
+			p.alarm.Sleep(left)
 		}
 	}
 }
@@ -132,17 +134,10 @@ func serveAll(lot []*polled) {
 	clear(lot)
 }
 
-func (p *Poller) sleep(d time.Duration) {
-	var expiries [8]byte
-	if d > 0 && unix.TimerfdSettime(p.clock, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(d))}, nil) == nil {
-		_, _ = p.timer.Read(expiries[:]) // any failure only ends the sleep
-	}
-}
-
 func (p *Poller) end() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	_ = unix.Close(p.set) // nothing is lost if it fails
 	p.set = -1
-	p.timer.Close()
+	p.alarm.Close()
 }

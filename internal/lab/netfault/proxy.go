@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lockledger/lockledger/internal/lab/nap"
+	"github.com/lockledger/lockledger/internal/base/nap"
 )
 
 // A direction holds at most maxChunks reads of chunkBytes; then the sender blocks.

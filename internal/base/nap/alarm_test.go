@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lockledger/lockledger/internal/lab/nap"
+	"github.com/lockledger/lockledger/internal/base/nap"
 )
 
 func TestAnAlarmNeverRingsEarly(t *testing.T) {
