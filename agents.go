@@ -102,7 +102,7 @@ func (g *Grant) locks() []stream.Lock {
 // runThrough is run for a client that has agents. The agent gets the caller's own steps, and makes the same plan of them.
 func (a *applying) runThrough(ctx context.Context) error {
 	how := stream.Call{Kind: stream.Apply, Options: a.grant.client.asked, Changes: a.changes}
-	if len(how.Changes) == 0 {
+	if how.Turn = a.job.Plan.Turn; len(how.Changes) == 0 {
 		how.Kind, how.Label = stream.CallOff, ""
 	}
 	if err := a.grant.askAgent(ctx, how, &a.job.Plan); err != nil {

@@ -10,7 +10,7 @@ import (
 
 var answers = []error{
 	ErrBusy, ErrLost, ErrUnavailable, ErrTooLarge, ErrFull, ErrDenied, ErrUnknownOutcome, ErrAlreadyCommitted, ErrCondition, ErrIDReused, ErrInvalid, ErrClosed,
-	ErrCalledOff, ErrJobFailed, ErrTooOld, ErrMayHaveRun, ErrTooEarly,
+	ErrCalledOff, ErrJobFailed, ErrTooOld, ErrMayHaveRun, ErrTooEarly, ErrSkipped,
 }
 
 // ended is the error of a context that has ended. Its cause may be another call's answer, as in an

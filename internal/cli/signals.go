@@ -78,7 +78,7 @@ func untilStopped(command *kong.Node) (_ context.Context, settle func()) {
 }
 
 // writers promise that status 2 means no write, so Go must not end them with it, as it does after a panic or SIGQUIT.
-var writers = []string{"add", "call-off", "delete", "put"}
+var writers = []string{"add", "batch", "call-off", "delete", "put"}
 
 // servers run until a signal comes, which is their success.
 var servers = []string{"agent", "archive", "coordinator", "dashboard", "gateway", "up", "witness"}

@@ -45,7 +45,7 @@ function readDecision(r: Reader): void {
 }
 
 const [get, apply, hold, reserve, evictClient, revoke, freeze, commitIf, renew] = [14, 15, 16, 17, 18, 19, 20, 21, 22];
-const [revokeListed, narrow, holdOn] = [23, 24, 25];
+const [revokeListed, narrow, holdOn, applyInTurn] = [23, 24, 25, 26];
 const [add, subtract, put, spend] = [1, 2, 3, 5];
 const memoSize = 12;
 
@@ -75,6 +75,11 @@ function readPlan(r: Reader, names: Buffer[]): void {
   if (changes[0]?.action === spend) r.take(memoSize);
 }
 
+function readTurn(r: Reader, names: Buffer[]): void {
+  must(r.u64() > 0n && names.filter((name) => name[0] === 0).length === 1, "malformed", "a turn with no line or id");
+  r.u32();
+}
+
 const termsBit = 0x80;
 const deadlineBit = 0x40;
 const nonceBit = 0x20;
@@ -102,8 +107,8 @@ function readTerms(r: Reader, verb: number, names: Buffer[]): void {
 function readToFirstClaim(r: Reader): Buffer | undefined {
   while (!r.done) {
     const first = r.u8();
-    const named = within(first % nonceBit, 1, holdOn);
-    const verb = named === holdOn ? hold : named; // they have one layout
+    const named = within(first % nonceBit, 1, applyInTurn);
+    const verb = named === holdOn ? hold : named === applyInTurn ? apply : named; // their layouts begin alike
     const hasDeadline = (first & deadlineBit) !== 0;
     must(!hasDeadline || [apply, 4, 9].includes(verb), "malformed", "a deadline with a verb that takes none");
     r.u64();
@@ -113,6 +118,7 @@ function readToFirstClaim(r: Reader): Buffer | undefined {
       const names = readNames(r, verb);
       if (verb === 13) r.take(memoSize);
       if (verb === apply) readPlan(r, names);
+      if (named === applyInTurn) readTurn(r, names);
       if (first >= termsBit) readTerms(r, verb, names);
       if (hasDeadline) readDeadline(r);
       return names[0];

@@ -106,11 +106,62 @@ public final class Agent implements AutoCloseable {
   }
 
   private Map<String, Found> applyAs(Once once, Change... changes) throws AgentException {
-    List<Form.Claim> claims = Arrays.stream(changes).map(change -> change.claim).toList();
-    if (claims.isEmpty()) {
+    List<Form.Claim> claims = claimsOf(Arrays.asList(changes));
+    return recordsOf(repeat(Wire.APPLY, claims, once, options(once, null, false)), claims);
+  }
+
+  private static List<Form.Claim> claimsOf(List<Change> changes) throws AgentException {
+    if (changes.isEmpty()) {
       throw new AgentException(Code.INVALID_ARGUMENT, "there are no changes");
     }
-    return recordsOf(repeat(Wire.APPLY, claims, once, options(once, null, false)), claims);
+    return changes.stream().map(change -> change.claim).toList();
+  }
+
+  /**
+   * Applies jobs in order, so that each may depend on those before it, and returns an outcome for each.
+   *
+   * <p>A job runs once the one before it has ended. Any other error stops the batch: repeat all of it then. If a job is
+   * invalid or too large, none runs, and that is an AgentException.
+   */
+  public List<Batch.Outcome> batch(List<Batch.Job> jobs) throws AgentException, Batch.Stopped {
+    for (Batch.Job job : jobs) {
+      formOf(Form.Kind.APPLY, claimsOf(job.changes()), job.once());
+    }
+    long deadline = deadlineAfter(timeout);
+    return Batch.run(List.copyOf(jobs), (job, line, place) -> sendInTurn(job, line, place, deadline), job -> {
+      Agent view = withTimeout(Duration.ofNanos(deadline - System.nanoTime()));
+      return view.applyAs(job.once(), job.changes().toArray(Change[]::new));
+    });
+  }
+
+  private Batch.Reply sendInTurn(Batch.Job job, Bytes line, int place, long deadline) throws AgentException {
+    List<Form.Claim> claims = claimsOf(job.changes());
+    Bytes nonce = Wire.newNonce(), turn = Bytes.join(line, Bytes.number(4, place));
+    var checked = new Checked(network.profile.trust, formOf(Form.Kind.APPLY, claims, job.once()), nonce);
+    if (!checked.takeTurn(turn) && place > 0) {
+      throw new AgentException(Code.FAILED_PRECONDITION, "busy", "it must wait for the job before it");
+    }
+    Stream stream = network.stream(deadline);
+    List<Cluster> then = network.profile.trust.files();
+    Bytes options = Wire.withTurn(options(job.once(), null, false).apply(nonce), turn);
+    var sent = stream.start(Wire.APPLY, Bytes.join(options, Wire.records(Wire.APPLY, claims)), null, deadline);
+    return () -> {
+      Stream.Answer answer = stream.await(Wire.APPLY, sent, deadline);
+      new Judge(network, stream, Wire.APPLY, checked, nonce).require(answer, proof -> checked.check(then, proof));
+      return recordsOf(new Done(checked, null), claims);
+    };
+  }
+
+  private static Form formOf(Form.Kind asks, List<Form.Claim> records, Once once) throws AgentException {
+    var claims = new ArrayList<>(records);
+    if (once != null) {
+      claims.add(once.claim());
+    }
+    try {
+      return new Form(asks, claims);
+    } catch (Refusal refusal) {
+      throw Judge.errorOf(refusal);
+    }
   }
 
   /**
@@ -199,16 +250,7 @@ public final class Agent implements AutoCloseable {
   private Done call(
       int kind, Form.Kind asks, List<Form.Claim> records, Once once, Function<Bytes, Bytes> options, long deadline)
       throws AgentException {
-    var claims = new ArrayList<>(records);
-    if (once != null) {
-      claims.add(once.claim());
-    }
-    Form form;
-    try {
-      form = new Form(asks, claims);
-    } catch (Refusal refusal) {
-      throw Judge.errorOf(refusal);
-    }
+    Form form = formOf(asks, records, once);
     Function<Bytes, Bytes> body = options.andThen(bits -> Bytes.join(bits, Wire.records(kind, records)));
     boolean sentBefore = false;
     for (int movesLeft = network.addresses.size(); ; movesLeft--) {

@@ -93,13 +93,22 @@ final class Stream {
 
   /** Makes a call, and waits until a time by System.nanoTime. One that is given up gets no grant. */
   Answer call(int kind, Bytes body, Hold hold, long deadline) throws AgentException {
+    return await(kind, start(kind, body, hold, deadline), deadline);
+  }
+
+  /** Is the first half of call. */
+  CompletableFuture<Answer> start(int kind, Bytes body, Hold hold, long deadline) throws AgentException {
     if (Wire.writes(kind) && Clock.now() - heard > FRESH_MS) {
       call(Wire.STAMP, Wire.NO_OPTIONS, hold, deadline);
     }
     if (Thread.currentThread().isInterrupted()) {
       throw new AgentException(Code.CANCELED, "the thread is interrupted");
     }
-    CompletableFuture<Answer> answer = submit(kind, body, hold);
+    return submit(kind, body, hold);
+  }
+
+  /** Is the second. */
+  Answer await(int kind, CompletableFuture<Answer> answer, long deadline) throws AgentException {
     try {
       return answer.get(deadline - System.nanoTime(), NANOSECONDS);
     } catch (ExecutionException e) {

@@ -67,6 +67,11 @@ final class Wire {
     return join(number(2, locks != null && locks.noWait ? bits | 128 : bits), join(arguments));
   }
 
+  /** Adds a turn, which is the last option. */
+  static Bytes withTurn(Bytes options, Bytes turn) {
+    return join(options.withFirst(options.at(0) | 8192 >> 8), turn);
+  }
+
   /** Returns the list of an Acquire, a Get or an Apply. */
   static Bytes records(int kind, List<Form.Claim> claims) {
     return kind == CALL_OFF ? Bytes.EMPTY : list(claims.stream().map(claim -> {

@@ -5,6 +5,7 @@ It needs Python 3.10, and for agents on the network the package `cryptography`.
 
 from .agent import Agent
 from .async_agent import AsyncAgent
+from .batch import BatchStopped, Job, Outcome
 from .books import Booked
 from .changes import Commit, Write
 from .errors import AgentError
@@ -16,11 +17,14 @@ __all__ = [
     "AgentError",
     "AsyncAgent",
     "AsyncGrant",
+    "BatchStopped",
     "Booked",
     "Change",
     "Commit",
     "Grant",
+    "Job",
     "Locks",
+    "Outcome",
     "Record",
     "Write",
 ]

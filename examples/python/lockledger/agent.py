@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterator
 from typing import Any, TypeVar, cast
 
 from . import blocking
+from .batch import Job, Outcome, send_line
 from .blocking import finish
 from .books import Booked
 from .calls import Calls, Feed
@@ -15,6 +16,7 @@ from .changes import Commit
 from .grant import Grant
 from .link import Granted
 from .requests import Change, Issued, Locks, Record, copy_of, with_id
+from .wire import Request
 
 T = TypeVar("T")
 
@@ -96,6 +98,14 @@ class Agent(Calls[Grant]):
         """Makes all the changes or none, in one round, and returns the new values. It retries as update does."""
         return finish(self._apply(changes, once, retry_for, issued, timeout))
 
+    def batch(self, jobs: list[Job], retry_for: float = 60, *, timeout: float | None = None) -> list[Outcome]:
+        """Applies jobs in order, so that each may depend on those before it, and returns an outcome for each.
+
+        A job runs once the one before it is done, refused by a condition, failed or called off. Any other error raises
+        BatchStopped: repeat the whole batch then. If a job has no id or a wrong field, none runs.
+        """
+        return finish(self._batch(jobs, retry_for, timeout))
+
     def call_off(
         self, once: str, retry_for: float = 60, *, issued: Issued | None = None, timeout: float | None = None
     ) -> None:
@@ -127,6 +137,9 @@ class Agent(Calls[Grant]):
 
     async def _call(self, method: str, body: object, timeout: float | None) -> Any:
         return self.call(method, body, timeout)
+
+    async def _send_line(self, requests: list[Request], timeout: float | None) -> list[Outcome]:
+        return cast(list[Outcome], blocking.run(lambda: send_line(self._route, requests, timeout)))
 
     async def _sleep(self, seconds: float) -> None:
         time.sleep(seconds)

@@ -5,12 +5,14 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from types import CoroutineType
 from typing import Any, TypeVar, overload
 
+from .batch import Job, Outcome, send_line
 from .books import Booked
 from .calls import Calls, Feed, Later
 from .changes import Commit
 from .grant import AsyncGrant
 from .link import Granted, make_call
 from .requests import Change, Issued, Locks, Record, copy_of, with_id
+from .wire import Request
 
 T = TypeVar("T")
 
@@ -91,6 +93,10 @@ class AsyncAgent(Calls[AsyncGrant]):
         """Is like Agent.apply."""
         return self._apply(changes, once, retry_for, issued, timeout)
 
+    def batch(self, jobs: list[Job], retry_for: float = 60, *, timeout: float | None = None) -> Later[list[Outcome]]:
+        """Is like Agent.batch."""
+        return self._batch(jobs, retry_for, timeout)
+
     async def call_off(
         self, once: str, retry_for: float = 60, *, issued: Issued | None = None, timeout: float | None = None
     ) -> None:
@@ -126,6 +132,9 @@ class AsyncAgent(Calls[AsyncGrant]):
 
     def _call(self, method: str, body: object, timeout: float | None) -> Awaitable[Any]:
         return self.call(method, body, timeout)
+
+    async def _send_line(self, requests: list[Request], timeout: float | None) -> list[Outcome]:
+        return await send_line(self._route, requests, timeout)
 
     async def _sleep(self, seconds: float) -> None:
         await asyncio.sleep(seconds)

@@ -9,7 +9,7 @@ import os
 import queue
 import selectors
 import threading
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 
 from .errors import note_interruption
@@ -26,12 +26,17 @@ _unattended: set[asyncio.AbstractEventLoop] = set()
 
 
 def call(route: Route, request: Request, timeout: float | None) -> Any:
-    """Returns the reply or raises AgentError. Whatever a signal handler raises meanwhile ends the call."""
+    """Returns the reply or raises AgentError."""
+    return run(lambda: make_call(route, request, timeout))
+
+
+def run(calls: Callable[[], Coroutine[Any, Any, Any]]) -> Any:
+    """Runs calls on the loop. Whatever a signal handler raises meanwhile ends them."""
     outcomes: queue.SimpleQueue[asyncio.Task[Any]] = queue.SimpleQueue()
     tasks: list[asyncio.Task[Any]] = []
 
     def start() -> None:
-        tasks.append(asyncio.create_task(make_call(route, request, timeout)))
+        tasks.append(asyncio.create_task(calls()))
         tasks[0].add_done_callback(outcomes.put)
 
     def abandon() -> None:

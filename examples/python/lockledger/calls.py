@@ -5,11 +5,12 @@ import contextlib
 import inspect
 import os
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
-from typing import Any, Generic, TypeVar, cast
+from typing import Any, Generic, TypeVar
 
 from .attempts import Attempts
+from .batch import Job, Outcome, run_batch, values_in
 from .books import Booked, booked_of
-from .changes import Commit, commits_in, value_of
+from .changes import Commit, commits_in
 from .clock import Deadline, Instant
 from .errors import AgentError, is_about_another_id, is_interruption
 from .grant import Held
@@ -53,6 +54,10 @@ class Calls(abc.ABC, Generic[G]):
     @abc.abstractmethod
     def _call(self, method: str, body: object, timeout: float | None) -> Awaitable[Any]:
         """Goes through the public `call`."""
+
+    @abc.abstractmethod
+    async def _send_line(self, requests: list[Request], timeout: float | None) -> list[Outcome]:
+        """Runs send_line on the right event loop."""
 
     @abc.abstractmethod
     async def _sleep(self, seconds: float) -> None:
@@ -115,11 +120,19 @@ class Calls(abc.ABC, Generic[G]):
         request = with_id({"changes": copy_of(changes), "text": True}, once, issued)
 
         async def values() -> dict[str, str | None]:
-            records = (await self._repeat("Apply", request, retry_for, timeout))["records"]
-            # The changes are saved, so nothing may raise now. Only a field that Change lacks can make a value bytes.
-            return {name: cast(str | None, value_of(record)) for name, record in records.items()}
+            return values_in(await self._repeat("Apply", request, retry_for, timeout))
 
         return values()
+
+    def _batch(self, jobs: list[Job], retry_for: float, timeout: float | None) -> Later[list[Outcome]]:
+        bodies, deadline = [dict(job, text=True) for job in copy_of(list(jobs))], Deadline(timeout)
+        if any("once" not in self._request("Apply", body).fields for body in bodies):
+            raise AgentError("invalid_argument", "each job of a batch needs a once id")
+
+        def in_line(places: range) -> Awaitable[list[Outcome]]:
+            return self._send_line([self._request("Apply", bodies[at]) for at in places], deadline.left())
+
+        return run_batch(len(bodies), in_line, lambda at: self._repeat("Apply", bodies[at], retry_for, deadline.left()))
 
     async def _repeat(self, method: str, request: dict[str, object], retry_for: float, timeout: float | None) -> Any:
         attempts = Attempts("once" in request, retry_for, timeout)

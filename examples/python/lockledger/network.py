@@ -135,6 +135,8 @@ class _Proving(Exchange):
             self._check = lambda proof: self._checked.check_commit(then, proof, self.nonce, writes)
         else:
             self._checked = Checked(trust, form_of(request), self.nonce)
+            if any(request.turn[8:]) and not self._checked.in_turn():
+                raise AgentError("failed_precondition", "it must wait for the job before it", "busy")
             self._check = lambda proof: self._checked.check(then, proof)
 
     async def outcome(self, stream: Stream, call: Call, kind: int, body: bytes) -> Any:

@@ -29,7 +29,7 @@ _CODES = (
     " unauthenticated"
 ).split()
 _RECORD, _NO_VALUE = Struct(">QQI"), 0xFFFFFFFF
-_NONCE, _IDS, _LABEL, _PROOF_FILE = 2, 4, 64, 512
+_NONCE, _IDS, _LABEL, _PROOF_FILE, _TURN = 2, 4, 64, 512, 8192
 _TIMES = (8, "hold_ms", U32), (16, "lease_ms", U32), (32, "max_age_ms", U64)
 _FLAGS = (128, "no_wait"), (256, "repeatable"), (_PROOF_FILE, "proof")
 _MAX_BODY = (8 << 20) - 64  # a longer message would end the stream, and with it the other calls
@@ -41,7 +41,7 @@ Row = tuple[int, int, bytes | None]
 class Request:
     """A call, checked and encoded. It shares nothing with its caller's arguments."""
 
-    __slots__ = "method", "kind", "writes", "fields", "grant", "locks", "_bits", "_options", "_body"
+    __slots__ = "method", "kind", "writes", "fields", "grant", "locks", "turn", "_bits", "_options", "_body"
 
     def __init__(self, method: str, body: object) -> None:
         self.method, self.kind = method, _KINDS.get(method, OTHER)
@@ -50,6 +50,7 @@ class Request:
         self.grant: bytes | None = None
         self.locks: list[tuple[int, bytes]] = []  # the records that its answer has
         self._bits, self._options, self._body = 0, b"", b""
+        self.turn = b""  # that of a job in a batch
         if self.kind == ACQUIRE:
             self.locks = [(SHARED, name) for name in fields.get("shared", ())]
             self.locks += [(EXCLUSIVE, name) for name in fields.get("exclusive", ())]
@@ -86,6 +87,12 @@ class Request:
         for bit, name in _FLAGS:
             if fields.get(name):
                 self._bits |= bit
+
+    def take_turn(self, line: bytes, place: int) -> "Request":
+        """Gives an Apply its place in a line of 8 bytes. That is the last option."""
+        self.turn = line + U32.pack(place)
+        self._bits, self._options = self._bits | _TURN, self._options + self.turn
+        return self
 
     def encode(self, nonce: bytes = b"", grant: int = 0) -> bytes:
         """Returns the body of its message. A worker that checks its answer makes its own file of the proof."""

@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import Any
 from unittest import mock
 
-from lockledger import Agent, AgentError, AsyncAgent, Change, Grant, Locks, wire
+from lockledger import Agent, AgentError, AsyncAgent, BatchStopped, Change, Grant, Job, Locks, Outcome, wire
 from lockledger.profile import Profile
 
 from .relay import CUT, Failure, Filter, Front, unchanged
@@ -113,6 +113,29 @@ class NetworkTest(AgentTest):
         reasons = {"", "condition", "id-reused", "called-off", "job-failed", "too-early"}
         self.assertEqual({reason for _, reason in seen}, reasons)
         self.assertIn(("already_exists", ""), seen)
+
+    def test_a_batch_keeps_its_order(self) -> None:
+        def pay(way: str, n: int) -> Job:
+            names = f"batch/{way}/{n}", f"batch/{way}/{n + 1}"
+            changes: list[Change] = [{"name": names[0], "add": -5, "at_least": 0}, {"name": names[1], "add": 5}]
+            return {"once": names[0], "changes": changes}
+
+        def words(outcomes: list[Outcome]) -> list[str]:
+            return [error.reason or error.code if error else "done" for _, error in outcomes]
+
+        for way, by in ("near", agent), ("far", self.through(self.serve()[1])):
+            jobs = [pay(way, n) for n in range(100)]
+            jobs[9]["changes"].append({"name": f"batch/{way}/long", "text": "x" * 600})
+            by.apply([{"name": f"batch/{way}/0", "add": 5}])
+            nameless: Any = {"changes": jobs[0]["changes"]}
+            with self.assert_fails("invalid_argument"):
+                by.batch([*jobs, nameless])
+            with self.assertRaises(BatchStopped) as stop:
+                by.batch([*jobs[:50], {"once": jobs[0]["once"], "changes": jobs[7]["changes"]}, *jobs[50:]])
+            self.assertEqual(words(stop.exception.outcomes), ["done"] * 50 + ["id-reused"] + ["skipped"] * 50)
+            outcomes = by.batch([pay(way, 200), *jobs])
+            self.assertEqual(words(outcomes), ["condition"] + ["already_exists"] * 50 + ["done"] * 50)
+            self.assertEqual(outcomes[-1].values, {f"batch/{way}/99": "0", f"batch/{way}/100": "5"})
 
     def test_a_call_off_says_that_a_run_has_started_the_job(self) -> None:
         remote = self.through(self.serve()[1])

@@ -3,6 +3,7 @@
 import { join } from "node:path";
 import { types } from "node:util";
 import { Attempts } from "./attempts.js";
+import { type BatchJob, BatchStopped, type Outcome, runBatch } from "./batch.js";
 import { type Booked, bookedOf, type Job, jobOf } from "./books.js";
 import { type ChangesOptions, type Commit, commitsIn, contentOf, type Written } from "./changes.js";
 import { Instant } from "./clock.js";
@@ -28,8 +29,8 @@ import {
 import { type Address, localRoute } from "./route.js";
 import { Request } from "./wire.js";
 
-export type { Agents, Booked, ChangesOptions, Commit, Job, Read, Written };
-export { type Address, AgentError, type Change, Grant, type Issued, type JobID, type Locks };
+export type { Agents, BatchJob, Booked, ChangesOptions, Commit, Job, Outcome, Read, Written };
+export { type Address, AgentError, BatchStopped, type Change, Grant, type Issued, type JobID, type Locks };
 
 /** A client of `lockledger agent`. Thousands of its calls can be under way at once. */
 export class Agent {
@@ -55,13 +56,16 @@ export class Agent {
 
   /** Makes one of the calls in agent.proto, once. */
   call<M extends keyof Calls>(method: M, body: Calls[M][0], signal?: AbortSignal): Promise<Calls[M][1]> {
-    const labelled = this.#label && ["Acquire", "Apply", "Get"].includes(method);
     try {
-      const request = new Request(method, labelled ? { label: this.#label, ...withOwnFields(body) } : body);
-      return this.#link.call(request, signal) as Promise<Calls[M][1]>;
+      return this.#link.call(this.#request(method, body), signal) as Promise<Calls[M][1]>;
     } catch (error) {
       return Promise.reject(error);
     }
+  }
+
+  #request(method: string, body: object): Request {
+    const labelled = this.#label && ["Acquire", "Apply", "Get"].includes(method);
+    return new Request(method, labelled ? { label: this.#label, ...withOwnFields(body) } : body);
   }
 
   /** Reads records at one moment. One that has no value is undefined. */
@@ -157,9 +161,27 @@ export class Agent {
     retryForMs = 60_000,
     signal?: AbortSignal,
   ): Promise<Map<string, string | undefined>> {
-    const { records } = await this.#repeat("Apply", { ...jobID(id), changes, text: true }, retryForMs, signal);
-    // The changes are saved, so nothing may throw now. Only a field that Change lacks can have made a value bytes.
-    return new Map(Object.entries(records).map(([name, row]) => [name, contentOf(row) as string | undefined]));
+    return valuesIn(await this.#repeat("Apply", { ...jobID(id), changes, text: true }, retryForMs, signal));
+  }
+
+  /**
+   * Applies jobs in order, so that each may depend on those before it, and returns an outcome for each.
+   *
+   * A job runs once the one before it is done, refused by a condition, failed or called off. Any other error throws
+   * BatchStopped: repeat the whole batch then. If a job has no id or a wrong field, none runs.
+   */
+  async batch(jobs: Job[], retryForMs = 60_000, signal?: AbortSignal): Promise<Outcome[]> {
+    const bodyOf = (job: Job) => ({ ...job, text: true }) as const;
+    jobs = copyOf(jobs);
+    if (jobs.some((job) => this.#request("Apply", bodyOf(job)).fields.once === undefined)) {
+      throw new AgentError("invalid_argument", "each job of a batch needs a once id");
+    }
+    return await runBatch(jobs, async (job, turn) => {
+      const reply = turn
+        ? this.#link.call(this.#request("Apply", bodyOf(job)).takeTurn(...turn), signal)
+        : this.#repeat("Apply", bodyOf(job), retryForMs, signal);
+      return valuesIn((await reply) as Calls["Apply"][1]);
+    });
   }
 
   /**
@@ -275,6 +297,10 @@ export class Agent {
     return new Grant(this.#grantsCall, (reply as Granted).hold, reply.records);
   }
 }
+
+/** The changes are saved, so nothing may throw now. Only a field that Change lacks can have made a value bytes. */
+const valuesIn = ({ records }: Calls["Apply"][1]) =>
+  new Map(Object.entries(records).map(([name, row]) => [name, contentOf(row) as string | undefined]));
 
 /** Returns the way to the agents, or else the path of the profile's socket. */
 function wayOfProfile({ agents, profile = process.env.LOCKLEDGER_PROFILE, ...others }: Agents): Network | string {

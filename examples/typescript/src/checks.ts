@@ -20,11 +20,13 @@ export interface Asked {
   issued?: bigint;
   noWait?: boolean;
   label?: Buffer;
+  turn?: Buffer;
 }
 
 /** A call, and what its proofs have shown. The checks return the log's answer, or zero if they show none. */
 export interface Checked {
   readonly spansShards: boolean;
+  readonly inTurn: boolean;
   readonly result: { verdict: number; stoppedBy?: Buffer };
   check(then: unknown, proof: Buffer): number;
   writesOf(method: string, given: Step[]): unknown;

@@ -156,7 +156,7 @@ class Proving implements Exchange {
 
   constructor(
     private readonly network: Network,
-    { method, locks, fields }: Request,
+    { method, locks, fields, turn }: Request,
     hold: Hold | undefined,
   ) {
     const then = network.profile.trust.files;
@@ -174,8 +174,12 @@ class Proving implements Exchange {
       issued: fields.issued,
       noWait: fields.noWait,
       label: optional(fields.label),
+      turn: optional(turn?.encoded),
     };
     this.#checked = network.profile.begin(asked, this.#nonce);
+    if (turn?.place && !this.#checked.inTurn) {
+      throw new AgentError("failed_precondition", "it must wait for the job before it", { reason: "busy" });
+    }
     this.#check = (proof) => this.#checked.check(then, proof);
   }
 

@@ -42,6 +42,8 @@ export class Request {
   readonly grant: string | undefined;
   /** The records that its answer has. */
   readonly locks: { mode: number; name: Bytes }[] = [];
+  /** That of a job in a batch. */
+  turn: { place: number; encoded: Bytes } | undefined;
   #bits = 0;
   #options: Bytes = "";
   readonly #body: Bytes = "";
@@ -101,6 +103,13 @@ export class Request {
       this.#bits |= bit;
       this.#options += argument;
     }
+  }
+
+  /** Gives an Apply its place in a line of 8 bytes. That is the last option. */
+  takeTurn(line: Bytes, place: number): this {
+    this.turn = { place, encoded: line + u32(place) };
+    this.#option(8192, this.turn.encoded);
+    return this;
   }
 
   /** Returns the body of its message. A worker that checks its answer makes its own file of the proof. */

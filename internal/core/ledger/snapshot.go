@@ -124,6 +124,9 @@ func (s *Snapshot) writeHead() {
 	if l.hasTimes() {
 		k.add(itemTimes)
 	}
+	if len(l.lines.used()) > 0 {
+		k.add(itemTurns)
+	}
 	if len(l.gaps) > 0 {
 		k.add(itemGaps)
 	}

@@ -52,6 +52,7 @@ const (
 	itemGaps       // likewise
 	itemBelow      // see freeze.go
 	itemFrozenPin  // of the session before it
+	itemTurns      // only if there are any
 )
 
 // itemTrial has no fields: see wire.TrialCheckpoint.
@@ -148,6 +149,8 @@ func (it *item) Code(c *codec.Coder) {
 		it.codeStalls(c)
 	case itemPlaces:
 		codec.List(c, &it.l.places, (*linePlace).code)
+	case itemTurns:
+		it.l.lines.code(c)
 	case itemGaps:
 		codec.List(c, &it.l.gaps, (*gap).code)
 	case itemBars:

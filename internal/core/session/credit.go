@@ -113,9 +113,9 @@ func (s *Session) stepCredit() time.Duration {
 	return s.never()
 }
 
-// packWrite takes a write's credit. Without that an Apply becomes a request for its locks.
+// packWrite takes a write's credit. Without that an Apply becomes a request for its locks, unless it has a turn to keep.
 func (s *Session) packWrite(r *Request) {
-	if s.affords(r) > 0 {
+	if s.affords(r) > 0 || r.Job != nil && r.Job.Plan.Turn.Line != 0 {
 		s.outbox.credit.spend(r)
 	} else if r.applies() {
 		r.Op.Verb = wire.Acquire

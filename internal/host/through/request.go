@@ -12,6 +12,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/host/agentlink"
+	"github.com/lockledger/lockledger/internal/host/inturn"
 	"github.com/lockledger/lockledger/internal/host/shell"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
@@ -103,6 +104,8 @@ func (r *Request) try(ctx context.Context, c *conn, lost func()) (answer wire.An
 	then, sent := a.Member.Trusted(), shell.Now()
 	if err := c.send(ctx, k); err != nil {
 		return 0, err
+	} else if r.InTurn() {
+		inturn.Sent(ctx)
 	}
 	if err = k.wait(ctx, true); err == nil {
 		answer, err = r.check(ctx, k, then, func(t *verify.Trust) (wire.Answer, error) { return r.Check(t, k.answer.Proof) })

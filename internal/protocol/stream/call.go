@@ -64,16 +64,17 @@ const (
 	withMemo
 	OneTry
 	withRunBy
+	withTurn
 	knownOptions = 1<<iota - 1
 )
 
 var optionsFor = [len(callNames)]Option{
-	Acquire:    knownOptions &^ withRunBy,
+	Acquire:    knownOptions &^ (withRunBy | withTurn),
 	Commit:     withNonce | ProofFile,
 	MarkDone:   withNonce,
 	MarkFailed: withNonce,
 	Get:        withNonce | withLabel | ProofFile | OneTry,
-	Apply:      withNonce | withIDs | withLabel | ProofFile | withMemo | OneTry | withRunBy,
+	Apply:      withNonce | withIDs | withLabel | ProofFile | withMemo | OneTry | withRunBy | withTurn,
 	CallOff:    withNonce | withIDs | OneTry,
 }
 
@@ -87,6 +88,7 @@ type Options struct {
 	RunByUs   uint64 // by the clock that Stamp reads
 	Nonce     [16]byte
 	Memo      wire.Memo
+	Turn      wire.Turn
 	IDs       []ID
 	Label     string
 }
@@ -107,7 +109,7 @@ func optionIf(o Option, set bool) Option {
 func (o *Options) given() Option {
 	return optionIf(withTimeout, o.TimeoutMs != 0) | optionIf(withNonce, o.HasNonce()) | optionIf(withIDs, len(o.IDs) > 0) |
 		optionIf(withHold, o.HoldMs != 0) | optionIf(withLease, o.LeaseMs != 0) | optionIf(withMaxAge, o.MaxAgeMs != 0) |
-		optionIf(withLabel, o.Label != "") | optionIf(withMemo, o.Memo != wire.Memo{}) | optionIf(withRunBy, o.RunByUs != 0)
+		optionIf(withLabel, o.Label != "") | optionIf(withMemo, o.Memo != wire.Memo{}) | optionIf(withRunBy, o.RunByUs != 0) | optionIf(withTurn, o.Turn.Line != 0)
 }
 
 // code stops after the bits if it does not know them all.
@@ -149,6 +151,9 @@ func (o *Options) code(c *codec.Coder) (known bool) {
 	}
 	if bits&withRunBy != 0 {
 		codec.U64(c, &o.RunByUs)
+	}
+	if bits&withTurn != 0 {
+		o.Turn.Code(c)
 	}
 	return true
 }

@@ -228,8 +228,19 @@ func frames() []piece {
 				op.Writes = append(op.Writes, wire.Write{Claim: claim, Delete: true})
 			}
 		}), acquire(record)), evidence.ForgedFrame, record),
+		badBatch("an altered frame with an apply in turn", forged(inTurn(1)), evidence.ForgedFrame, wire.OncePrefix+"id"),
+		badBatch("an altered frame with an apply in turn that has two ids", forged(inTurn(2)), evidence.ForgedFrame, ""),
 		badBatch("an altered frame with too many successors", forged(with(revocation, func(op *wire.Op) { op.Successors = make([]sig.PublicKey, 256) }), acquire(record)), evidence.ForgedFrame, ""),
 	}
+}
+
+func inTurn(ids int) wire.Op {
+	op := wire.Op{Verb: wire.Apply, Number: 1, Plan: &wire.Plan{Turn: wire.Turn{Line: 7, Place: 1}}}
+	for _, id := range []string{"id", "other"}[:ids] {
+		op.Claims = append(op.Claims, wire.Claim{Mode: lock.Exclusive, Name: []byte(wire.OncePrefix + id)})
+		op.Plan.Changes = append(op.Plan.Changes, wire.Change{Action: wire.Spend})
+	}
+	return op
 }
 
 func cosigned() wire.Frame {

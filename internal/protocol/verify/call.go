@@ -222,7 +222,7 @@ func (c *Call) findRequests() {
 		if !c.Spans() {
 			l.echo = c.echoOf(l.shard, &c.Op)
 		}
-		if l.echo == nil && c.Job != wire.CallOff { // only an Apply is told that its id may have been forgotten
+		if l.echo == nil && c.Job != wire.CallOff && !c.InTurn() { // only an Apply keeps its turn, or is told that its id may have been forgotten
 			l.echo = c.echoOf(l.shard, new(c.some(wire.Acquire, l.claims...)))
 		}
 	}
@@ -300,7 +300,7 @@ func (c *Call) refusal(f *cluster.File) wire.Answer {
 			c.About = claims[:wire.IDs(claims)]
 			return e.answer
 		case answer != Unproved:
-		case slices.Contains(refusals, e.answer), c.Verb == wire.Try && (e.answer == wire.Busy || e.answer == wire.Overloaded):
+		case slices.Contains(refusals, e.answer), c.Verb == wire.Try && (e.answer == wire.Busy || e.answer == wire.Overloaded), c.InTurn() && e.answer == wire.Busy:
 			answer = e.answer
 		}
 	}

@@ -59,6 +59,9 @@ func (op *Op) AppendAsked(b []byte) []byte {
 	for i := range op.Terms {
 		codec.U64(&c, &op.Terms[i].Issued)
 	}
+	if op.InTurn() {
+		op.Plan.Turn.Code(&c)
+	}
 	return c.Rest()
 }
 

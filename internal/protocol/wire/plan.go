@@ -12,6 +12,7 @@ type Plan struct {
 	Cited   uint64   // a certified batch, from which its JobWindow runs
 	Changes []Change // one for each claim
 	Memo    Memo     // for its Once ids, if it has any
+	Turn    Turn     // which its operation has, and its own encoding does not
 }
 
 // Action is what a change does to its record.
@@ -113,7 +114,7 @@ func (op *Op) readTransfer(b []byte, terms bool) (rest []byte, ok bool) {
 		}
 		op.Plan.Memo, rest = Memo(rest), rest[len(Memo{}):]
 	}
-	op.Verb, op.Plan.Cited, op.Plan.Changes = Apply, cited, changes
+	op.Verb, op.Plan.Cited, op.Plan.Changes, op.Plan.Turn = Apply, cited, changes, Turn{}
 	if terms {
 		c := codec.Reader(rest)
 		if op.codeTerms(&c); c.Err() != nil {
@@ -124,11 +125,16 @@ func (op *Op) readTransfer(b []byte, terms bool) (rest []byte, ok bool) {
 	return rest, true
 }
 
-func (op *Op) codePlan(c *codec.Coder) {
+func (op *Op) codePlan(c *codec.Coder, inTurn bool) {
 	if op.Plan == nil {
 		op.Plan = new(Plan)
 	}
-	op.Plan.Code(c)
+	if op.Plan.Code(c); inTurn {
+		op.Plan.Turn.Code(c)
+		c.Require(IDs(op.Claims) == 1, "a job in turn has one Once id")
+	} else if c.Reading() {
+		op.Plan.Turn = Turn{}
+	}
 	c.Require(len(op.Plan.Changes) == len(op.Claims), "not one change for each claim")
 	for i := range min(len(op.Claims), len(op.Plan.Changes)) {
 		c.Require(IsOnce(op.Claims[i].Name) == (op.Plan.Changes[i].Action == Spend), "only a Once id is spent, and nothing else is done to it")

@@ -175,4 +175,6 @@ const (
 	CommitDeadlines Feature = 5
 	// LargeRequests raises the records of a request from EarlierMaxRecords to MaxRecords.
 	LargeRequests Feature = 5
+	// Turns lets an Apply have a Turn.
+	Turns Feature = 5
 )

@@ -11,6 +11,7 @@ import (
 	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/host/echoed"
 	"github.com/lockledger/lockledger/internal/host/foreseen"
+	"github.com/lockledger/lockledger/internal/host/inturn"
 	"github.com/lockledger/lockledger/internal/host/patient"
 	"github.com/lockledger/lockledger/internal/host/shell"
 	"github.com/lockledger/lockledger/internal/host/started"
@@ -133,6 +134,9 @@ func (c *call) borrow(ctx context.Context) (err error) {
 
 // withTerms adds what the client has no argument for.
 func (c *call) withTerms(ctx context.Context) context.Context {
+	if c.Turn.Line != 0 {
+		ctx = inturn.With(ctx, inturn.Job{Turn: c.Turn})
+	}
 	if c.runBy != 0 {
 		ctx = patient.WithRunBy(ctx, c.runBy)
 	}

@@ -66,6 +66,11 @@ export class Checked {
     return this.#legs.length > 1;
   }
 
+  /** Whether it keeps the turn that it was given. One across shards or with long values has none. */
+  get inTurn(): boolean {
+    return this.form.turn !== undefined && !this.spansShards;
+  }
+
   /** Returns done, unproved or a refusal. Done means that all is granted, and that an Apply has its result. */
   check(then: readonly Cluster[], proof: Buffer): number {
     this.#take(then, proof);
@@ -176,12 +181,12 @@ export class Checked {
   }
 
   #findRequests(): void {
-    const { applies, claims, memo, job } = this.form;
+    const { applies, claims, memo, job, turn } = this.form;
     for (const leg of this.#legs) {
       const plan = applies && !this.spansShards && [int(2, claims.length), ...claims.map(encodeChange), memo];
-      leg.echo = plan ? this.#echo(leg.shard, tagOf(2, this.nonce, claims, plan)) : undefined;
-      // An Apply may run as an acquire and a commit. A call-off may not, since only an Apply is told "forgotten".
-      if (job !== calledOff) leg.echo ??= this.#echo(leg.shard, tagOf(1, this.nonce, leg.tickets));
+      leg.echo = plan ? this.#echo(leg.shard, tagOf(2, this.nonce, claims, plan, turn)) : undefined;
+      // An Apply may run as an acquire and a commit, but would then keep no turn, nor be told "forgotten".
+      if (job !== calledOff && !this.inTurn) leg.echo ??= this.#echo(leg.shard, tagOf(1, this.nonce, leg.tickets));
     }
   }
 
@@ -210,7 +215,8 @@ export class Checked {
     const look = (id: Claim) => this.#echo(this.#cluster.shardOf(id.name), tagOf(3, this.nonce, [id], [job]));
     const looks = this.#tickets.filter(isID).map((id) => look(id)?.answer ?? 0);
     const legs = this.#legs.map((leg) => leg.echo?.answer ?? 0);
-    const refusal = legs.find((answer) => refusals.includes(answer) || (noWait && busy.includes(answer)));
+    const isBusy = (answer: number) => (noWait && busy.includes(answer)) || (this.inTurn && answer === busy[0]);
+    const refusal = legs.find((answer) => refusals.includes(answer) || isBusy(answer));
     return [...looks, ...legs].find((answer) => aboutIDs.includes(answer)) ?? refusal ?? answers.unproved;
   }
 

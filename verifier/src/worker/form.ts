@@ -27,6 +27,8 @@ export interface Asked {
   issued?: bigint;
   noWait?: boolean;
   label?: Buffer;
+  /** An Apply's, as it is encoded. */
+  turn?: Buffer;
 }
 
 /** A lock. Only an id has a date, which is zero for none. Only an Apply's record has a change. */
@@ -38,7 +40,7 @@ export interface Claim {
 }
 
 /** `memo` is what its ids will remember, and `job` what it asks about them with. One that `passes` keeps no lock. */
-export type Form = ReturnType<typeof formWith>;
+export type Form = ReturnType<typeof formWith> & { turn?: Buffer };
 
 /** Each claim's position and new value. Undefined deletes. */
 export type Writes = Map<number, Buffer | undefined>;
@@ -57,7 +59,7 @@ export const calledOff = withEnding(3, Buffer.alloc(12));
 export const unclear = Buffer.concat([Buffer.of(0), shortDigest([], 6), Buffer.alloc(5)]);
 
 /** Returns the form of an Acquire, Get, Apply or CallOff. It fails with **invalid** or **too-large**. */
-export function formOf({ method, locks, changes = [], once, issued, noWait = false, label }: Asked): Form {
+export function formOf({ method, locks, changes = [], once, issued, noWait = false, label, turn }: Asked): Form {
   const byName = new Map<string, Claim>();
   for (const [at, { mode, name }] of locks.entries()) {
     const [key, change] = [name.toString("latin1"), changes[at]];
@@ -83,7 +85,8 @@ export function formOf({ method, locks, changes = [], once, issued, noWait = fal
   const asked = claims.reduce((sum, { name }) => sum + 32 + name.length, 0);
   const all = changes.reduce((sum, { value }) => sum + (value?.length ?? 0), asked);
   must(all <= maxAsked, "too-large", `names and values, with 32 bytes for each record, may have ${maxAsked} bytes`);
-  return formWith(claims, method, noWait);
+  const hasLongValues = all - asked >= 512;
+  return { ...formWith(claims, method, noWait), turn: hasLongValues ? undefined : turn };
 }
 
 /** Works out the memo of sorted claims. */
@@ -112,10 +115,11 @@ export function requireRoom(claims: Claim[], steps: Step[]): void {
 }
 
 /** Returns the tag of a request or a look. */
-export function tagOf(kind: number, nonce: Buffer, claims: Claim[], middle: Buffer[] = []): Buffer {
+export function tagOf(kind: number, nonce: Buffer, claims: Claim[], middle: Buffer[] = [], turn?: Buffer): Buffer {
   const names = claims.flatMap(({ mode, name }) => [Buffer.of(mode), counted(name)]);
   const dates = claims.filter(isID).map(({ issued = 0n }) => int(8, issued));
-  return sha256(Buffer.of(kind), nonce, int(2, claims.length), ...names, ...middle, ...dates).subarray(0, 16);
+  const asked = [Buffer.of(kind), nonce, int(2, claims.length), ...names, ...middle, ...dates, ...(turn ? [turn] : [])];
+  return sha256(Buffer.concat(asked)).subarray(0, 16);
 }
 
 export function commitTag(nonce: Buffer, writes: [number, Buffer | undefined][]): Buffer {

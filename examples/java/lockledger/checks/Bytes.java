@@ -92,7 +92,7 @@ public final class Bytes implements Comparable<Bytes> {
     return new Bytes(Arrays.copyOfRange(data, from, to));
   }
 
-  Bytes withFirst(int first) {
+  public Bytes withFirst(int first) {
     return join(number(1, first), slice(1, data.length));
   }
 

@@ -40,6 +40,8 @@ public final class Checked {
   private Plan plan;
   private Map<Integer, Bytes> saved = new HashMap<>();
 
+  private Bytes turn = Bytes.EMPTY;
+
   public Checked(Trust trust, Form form, Bytes nonce) {
     this.trust = trust;
     this.form = form;
@@ -56,6 +58,13 @@ public final class Checked {
 
   public boolean spansShards() {
     return legs.size() > 1;
+  }
+
+  /** Gives an Apply its turn, as that is encoded, and returns true. One across shards or with long values has none. */
+  public boolean takeTurn(Bytes encoded) {
+    boolean may = !spansShards() && !form.hasLongValues();
+    turn = may ? encoded : Bytes.EMPTY;
+    return may;
   }
 
   /** Returns null unless an Apply has been granted. */
@@ -185,10 +194,11 @@ public final class Checked {
     legs.forEach((shard, leg) -> {
       Echo echo = null;
       if (form.kind == Form.Kind.APPLY && !spansShards()) {
-        echo = echo(shard, Form.tag(2, nonce, claims, join(number(2, claims.size()), Form.changes(claims), memo)));
+        Bytes asked = join(number(2, claims.size()), Form.changes(claims), memo);
+        echo = echo(shard, Form.tag(2, nonce, claims, asked, turn));
       }
-      // An Apply may run as an acquire and a commit. A call-off may not, since only an Apply is told "forgotten".
-      if (echo == null && !form.job.equals(Form.CALLED_OFF)) {
+      // An Apply may run as an acquire and a commit, but would then keep no turn, nor be told "forgotten".
+      if (echo == null && !form.job.equals(Form.CALLED_OFF) && turn.size() == 0) {
         echo = echo(shard, Form.tag(1, nonce, leg.stream().map(claims::get).toList(), Bytes.EMPTY));
       }
       requests.put(shard, echo);
@@ -247,9 +257,8 @@ public final class Checked {
     List<Echo> ofLegs = legs.keySet().stream().map(requests::get).filter(Objects::nonNull).toList();
     asked.addAll(ofLegs);
     var aboutIds = asked.stream().filter(Objects::nonNull).map(Echo::answer).filter(ABOUT_IDS::contains);
-    var refusals = ofLegs.stream()
-                       .map(Echo::answer)
-                       .filter(a -> REFUSALS.contains(a) || form.kind == Form.Kind.TRY && BUSY.contains(a));
+    var busy = form.kind == Form.Kind.TRY ? BUSY : turn.size() > 0 ? List.of(2) : List.of();
+    var refusals = ofLegs.stream().map(Echo::answer).filter(a -> REFUSALS.contains(a) || busy.contains(a));
     return aboutIds.findFirst().or(refusals::findFirst).orElse(UNPROVED);
   }
 

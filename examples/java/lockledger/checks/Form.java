@@ -98,6 +98,11 @@ public final class Form {
     }
   }
 
+  boolean hasLongValues() {
+    var values = claims.stream().filter(claim -> claim.change != null && claim.change.value != null);
+    return values.mapToInt(claim -> claim.change.value.size()).sum() >= 512;
+  }
+
   public boolean has(Claim claim) {
     return claim.equals(sorted.get(claim.name));
   }
@@ -116,9 +121,13 @@ public final class Form {
 
   /** Returns the tag of a request or a look. */
   static Bytes tag(int kind, Bytes nonce, List<Claim> claims, Bytes middle) {
+    return tag(kind, nonce, claims, middle, Bytes.EMPTY);
+  }
+
+  static Bytes tag(int kind, Bytes nonce, List<Claim> claims, Bytes middle, Bytes turn) {
     Bytes names = join(claims.stream().map(claim -> join(number(1, claim.mode), claim.name.counted(4))).toList());
     Bytes dates = join(claims.stream().filter(Claim::isId).map(claim -> number(8, claim.issued)).toList());
-    return Bytes.hash(number(1, kind), nonce, number(2, claims.size()), names, middle, dates).slice(0, 16);
+    return Bytes.hash(number(1, kind), nonce, number(2, claims.size()), names, middle, dates, turn).slice(0, 16);
   }
 
   static Bytes commitTag(Bytes nonce, SortedMap<Integer, Bytes> writes) {

@@ -83,6 +83,30 @@ final class AgentTest {
     expect("deleted", null, valueOf("b"));
   }
 
+  private static Batch.Job pay(int n) {
+    return new Batch.Job(once("batch/" + n), add("batch/" + n, -5).atLeast(0), add("batch/" + (n + 1), 5));
+  }
+
+  private static String wordsOf(List<Batch.Outcome> outcomes) {
+    var letters = outcomes.stream().map(o -> o.error() == null ? "." : (o.error().reason() + "a").substring(0, 1));
+    return String.join("", letters.toList());
+  }
+
+  void testABatchKeepsItsOrder() throws Exception {
+    var jobs = new ArrayList<>(IntStream.range(0, 100).mapToObj(AgentTest::pay).toList());
+    agent.apply(add("batch/0", 5));
+    jobs.add(50, new Batch.Job(once("batch/0"), put("batch/long", new byte[600])));
+    try {
+      agent.batch(jobs);
+      throw new AssertionError("a reused id has not stopped the batch");
+    } catch (Batch.Stopped stopped) {
+      expect("outcomes", ".".repeat(50) + "i" + "s".repeat(50), wordsOf(stopped.outcomes()));
+    }
+    jobs.set(50, pay(200));
+    expect("outcomes", "a".repeat(50) + "c" + ".".repeat(50), wordsOf(agent.batch(jobs)));
+    expect("the last account", "5", valueOf("batch/100"));
+  }
+
   void testEachEndingOfAJobIsToldApart() throws Exception {
     agent.apply(once("paid"), add("jobs", 1));
     expectFailure(ALREADY_EXISTS, "", () -> agent.apply(once("paid"), add("jobs", 1)));

@@ -31,6 +31,10 @@ class Checked:
         """Reports whether it has several legs."""
         return len(self._legs) > 1
 
+    def in_turn(self) -> bool:
+        """Reports whether it keeps the turn that it was given. One across shards or with long values has none."""
+        return bool(self.form.turn) and not self.spans_shards()
+
     def check(self, then: list[Cluster], proof: bytes) -> int:
         """Returns DONE, UNPROVED or a refusal. DONE means that all is granted, and that an Apply has its result."""
         self._take(then, proof)
@@ -110,9 +114,9 @@ class Checked:
             echo = None
             if form.applies and not self.spans_shards():
                 plan = number(2, len(claims)) + encode_changes(claims) + form.memo
-                echo = self._echo(shard, tag_of(2, self.nonce, claims, plan))
-            # An Apply may run as an acquire and a commit. A call-off may not, since only an Apply is told "forgotten".
-            if not echo and form.job != forms.CALLED_OFF:
+                echo = self._echo(shard, tag_of(2, self.nonce, claims, plan, form.turn))
+            # An Apply may run as an acquire and a commit, but would then keep no turn, nor be told "forgotten".
+            if not echo and form.job != forms.CALLED_OFF and not self.in_turn():
                 echo = self._echo(shard, tag_of(1, self.nonce, claims))
             self._requests[shard] = echo
 
@@ -143,7 +147,8 @@ class Checked:
         looks = [self._echo(shard_of(claim.name), tag_of(3, self.nonce, [claim], form.job)) for claim in ids]
         legs = [echo.answer for echo in self._requests.values() if echo]
         about_ids = [answer for answer in [echo.answer for echo in looks if echo] + legs if answer in _ABOUT_IDS]
-        refusals = [answer for answer in legs if answer in _REFUSALS or form.no_wait and answer in _BUSY]
+        busy = _BUSY if form.no_wait else _BUSY[:1] if self.in_turn() else ()
+        refusals = [answer for answer in legs if answer in _REFUSALS or answer in busy]
         return (about_ids + refusals + [UNPROVED])[0]
 
     def _judge_job(self, writes: Writes) -> int:

@@ -14,7 +14,7 @@ from .encoding import counted, hash_of, number
 MAX_COMMIT = 1 << 20
 CALLED_OFF = b"\3" + bytes(11)
 _MAX_VALUE, _MAX_NAME, _MAX_LABEL, _MAX_LOCKS, _MAX_GET = 64 << 10, 256, 100, 16_384, 4096
-_MAX_ASKED = 3 << 19
+_MAX_ASKED, _LONG_VALUES = 3 << 19, 512
 _FIRST_DATE, _LAST_DATE = 946_684_800 * 10**9, 4_102_444_800 * 10**9  # the years 2000 and 2100
 
 # A claim's position and its new value. None deletes.
@@ -39,6 +39,7 @@ class Form(NamedTuple):
     no_wait: bool
     memo: bytes
     job: bytes
+    turn: bytes = b""  # as it is encoded
 
 
 def form_of(request: Request) -> Form:
@@ -63,7 +64,8 @@ def form_of(request: Request) -> Form:
     require_room(ordered, values)
     if sum(32 + len(claim.name) for claim in ordered) + sum(map(len, values)) > _MAX_ASKED:
         raise AgentError("resource_exhausted", f"names and values, with 32 bytes a record, may have {_MAX_ASKED} bytes")
-    return form_with(ordered, applies, applies or request.kind == GET, fields.get("no_wait", False))
+    form = form_with(ordered, applies, applies or request.kind == GET, fields.get("no_wait", False))
+    return form._replace(turn=request.turn) if request.turn and sum(map(len, values)) < _LONG_VALUES else form
 
 
 def form_with(claims: list[Claim], applies: bool, passes: bool, no_wait: bool) -> Form:
@@ -87,11 +89,11 @@ def require_room(claims: list[Claim], values: Iterable[bytes | None]) -> None:
         raise AgentError("resource_exhausted", f"a value may have {_MAX_VALUE} bytes, and all together {MAX_COMMIT}")
 
 
-def tag_of(kind: int, nonce: bytes, claims: list[Claim], middle: bytes = b"") -> bytes:
+def tag_of(kind: int, nonce: bytes, claims: list[Claim], middle: bytes = b"", turn: bytes = b"") -> bytes:
     """Returns the tag of a request or a look."""
     names = [b"%c%b" % (claim.mode, counted(claim.name)) for claim in claims]
     dates = [number(8, claim.issued) for claim in claims if claim.issued is not None]
-    return hash_of(b"%c" % kind, nonce, number(2, len(claims)), *names, middle, *dates)[:16]
+    return hash_of(b"%c" % kind, nonce, number(2, len(claims)), *names, middle, *dates, turn)[:16]
 
 
 def commit_tag(nonce: bytes, writes: Writes) -> bytes:

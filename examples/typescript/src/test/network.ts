@@ -12,7 +12,7 @@ import { before, type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { createServer } from "node:tls";
 import { promisify } from "node:util";
-import { Agent, type AgentError, type Change } from "../agent.js";
+import { Agent, type AgentError, type Change, type Job, type Outcome } from "../agent.js";
 import { openProfile } from "../checks.js";
 import { kinds } from "../wire.js";
 import { type Filter, relay, unchanged } from "./relay.js";
@@ -129,6 +129,30 @@ test("a call-off says that a run has started the job", limit, async (t) => {
   await (await agent.acquire({ once: "started#run-1" })).markDone();
   for (const by of [remote, remote, agent]) {
     await assert.rejects(by.callOff("started"), { code: "deadline_exceeded", reason: "may-have-run" });
+  }
+});
+
+test("a batch keeps its order, and a large job is whole", limit, async (t) => {
+  for (const [way, by] of Object.entries({ near: agent, far: through(t, await enrolled(), await serve(t)) })) {
+    const account = (n: number) => `batch/${way}/${n}`;
+    const pay = (n: number): Change[] => [
+      { name: account(n), add: -5n, atLeast: 0n },
+      { name: account(n + 1), add: 5n },
+    ];
+    const jobs = Array.from({ length: 100 }, (_, n) => ({ once: account(n), changes: pay(n) }));
+    jobs[9]?.changes.push({ name: account(-1), text: "x".repeat(600) });
+    await by.apply([{ name: account(0), add: 5n }]);
+    await assert.rejects(by.batch([...jobs, { changes: pay(0) } as Job]), { code: "invalid_argument" });
+    const reused = { once: account(0), changes: pay(7) };
+    const stopped = await by.batch([...jobs.slice(0, 50), reused, ...jobs.slice(50)]).catch((error) => error);
+    const words = (all: Outcome[]) => all.map(({ error }) => error?.reason || error?.code || "done");
+    assert.deepEqual(words(stopped.outcomes), [...Array(50).fill("done"), "id-reused", ...Array(50).fill("skipped")]);
+    const outcomes = await by.batch([{ once: account(-2), changes: pay(200) }, ...jobs]);
+    assert.deepEqual(words(outcomes), ["condition", ...Array(50).fill("already_exists"), ...Array(50).fill("done")]);
+    assert.equal(outcomes.at(-1)?.values?.get(account(100)), "5");
+    const all = Array.from({ length: 2000 }, (_, n) => account(1000 + n));
+    await by.update({ exclusive: all }, (grant) => void all.map((name) => grant.set(name, "1")));
+    assert.equal((await by.apply(all.map((name) => ({ name, add: 1n })))).get(account(2999)), "2");
   }
 });
 
