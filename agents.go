@@ -155,7 +155,9 @@ func (g *Grant) askAgent(ctx context.Context, how stream.Call, plan *wire.Plan) 
 		return ErrClosed
 	}
 	op := wire.Op{Verb: request.Op.Verb, Claims: g.claims(), Plan: plan}
-	if request.IDs != nil {
+	if op.Verb == wire.Peek {
+		op.Name = op.Claims[0].Name
+	} else if request.IDs != nil {
 		op.Job = request.IDs.Job
 		for _, id := range request.IDs.List {
 			op.Terms, how.IDs = append(op.Terms, id.Terms), append(how.IDs, stream.ID{Name: string(wire.UserName(id.Name)), Issued: id.Issued})

@@ -8,7 +8,7 @@ import (
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
-// Result is the records as an Apply left them, or as a Read found them. It holds
+// Result is the records as an Apply left them, or as a Read or a Peek found them. It holds
 // no lock. The methods that take a name panic if the call did not name that record.
 type Result struct {
 	grant   Grant
@@ -44,8 +44,13 @@ func (r *Result) Token(name string) uint64 { return r.grant.Token(name) }
 // Overtaken is as [Grant.Overtaken].
 func (r *Result) Overtaken() time.Duration { return r.grant.Overtaken() }
 
-// Proof returns what `lockledger verify` checks offline: each record's value as it was granted, and any new one.
-func (r *Result) Proof() []byte { return r.grant.Proof() }
+// Proof returns what `lockledger verify` checks offline: each record's value as it was granted, and any new one. A Peek has none.
+func (r *Result) Proof() []byte {
+	if r.grant.request.Op.Verb == wire.Peek {
+		return nil
+	}
+	return r.grant.Proof()
+}
 
 func valueOf(s job.State) []byte {
 	if !s.HasValue {

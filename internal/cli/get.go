@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 
@@ -21,6 +22,7 @@ func init() {
 
 type getCommand struct {
 	Name verbatim `arg:"" help:"The record."`
+	Peek bool     `help:"Take no lock, and wait for no holder: print the last committed value."`
 	WaitFlags
 	JSONFlag
 	ProofFlag
@@ -33,17 +35,48 @@ type shownRecord struct {
 	Token   uint64  `json:"token,string"`
 }
 
+// readRecord is a grant, or the result of a peek.
+type readRecord interface {
+	Value(name string) []byte
+	Version(name string) uint64
+	Token(name string) uint64
+}
+
+// read closes its client before anything is printed, which a slow reader can block.
+func (c *getCommand) read(ctx context.Context, name string) (readRecord, error) {
+	if !c.Peek {
+		client, g, err := c.acquire(ctx, name, []lockledger.Lock{lockledger.Shared(name)})
+		if err != nil {
+			return nil, err
+		}
+		client.Close()
+		return g, c.save(g)
+	}
+	w, err := c.connect(ctx, []string{name})
+	if err != nil {
+		return nil, err
+	}
+	defer w.stop()
+	defer w.close()
+	var found *lockledger.Result
+	if err := w.insist(func(ctx context.Context) (err error) {
+		found, err = w.client.Peek(ctx, name)
+		return err
+	}); err != nil {
+		return nil, explain(w.ctx, name, err)
+	}
+	return found, nil
+}
+
 func (c *getCommand) Run(ctx context.Context) error {
-	if err := c.check(); err != nil {
+	if c.Peek && (c.Proof != "" || c.NoWait) {
+		return errors.New("--peek takes no lock, so it goes with neither --proof nor --no-wait")
+	} else if err := c.check(); err != nil {
 		return err
 	}
 	name := string(c.Name)
-	client, g, err := c.acquire(ctx, name, []lockledger.Lock{lockledger.Shared(name)})
+	g, err := c.read(ctx, name)
 	if err != nil {
-		return err
-	}
-	client.Close() // before printing, which a slow reader can block
-	if err := c.save(g); err != nil {
 		return err
 	}
 	value := g.Value(name)

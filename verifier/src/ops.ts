@@ -45,7 +45,7 @@ function readDecision(r: Reader): void {
 }
 
 const [get, apply, hold, reserve, evictClient, revoke, freeze, commitIf, renew] = [14, 15, 16, 17, 18, 19, 20, 21, 22];
-const [revokeListed, narrow, holdOn, applyInTurn] = [23, 24, 25, 26];
+const [revokeListed, narrow, holdOn, applyInTurn, peek, isOpen] = [23, 24, 25, 26, 27, 28];
 const [add, subtract, put, spend] = [1, 2, 3, 5];
 const memoSize = 12;
 
@@ -88,7 +88,8 @@ const withClaims = [1, 2, 7, 8, 13, get, apply, hold];
 
 function readNonce(r: Reader, verb: number): void {
   const drawn = r.take(16).some((byte) => byte !== 0);
-  must(drawn && [...withClaims, 4, 9].includes(verb), "malformed", "a nonce of zeros, or with a verb that takes none");
+  const takesOne = [...withClaims, 4, 9, peek, isOpen].includes(verb);
+  must(drawn && takesOne, "malformed", "a nonce of zeros, or with a verb that takes none");
 }
 
 const readDeadline = (r: Reader) => must(r.i64() > 0n, "malformed", "a deadline before 1970");
@@ -107,13 +108,13 @@ function readTerms(r: Reader, verb: number, names: Buffer[]): void {
 function readToFirstClaim(r: Reader): Buffer | undefined {
   while (!r.done) {
     const first = r.u8();
-    const named = within(first % nonceBit, 1, applyInTurn);
+    const named = within(first % nonceBit, 1, isOpen);
     const verb = named === holdOn ? hold : named === applyInTurn ? apply : named; // their layouts begin alike
     const hasDeadline = (first & deadlineBit) !== 0;
     must(!hasDeadline || [apply, 4, 9].includes(verb), "malformed", "a deadline with a verb that takes none");
     r.u64();
     if (first & nonceBit) readNonce(r, verb);
-    if (verb === 7 || verb === 8) readRef(r);
+    if (verb === 7 || verb === 8 || verb === isOpen) readRef(r);
     if (withClaims.includes(verb)) {
       const names = readNames(r, verb);
       if (verb === 13) r.take(memoSize);
@@ -127,6 +128,7 @@ function readToFirstClaim(r: Reader): Buffer | undefined {
     if (verb === commitIf) r.hash();
     if (verb === 4 || verb === commitIf) readWrites(r);
     if (verb === 5) r.session();
+    if (verb === peek) r.bytes(1, 256);
     if (verb === 6 || verb === revoke || verb === revokeListed) r.take(32 + 64);
     if (verb === revoke || verb === revokeListed) r.short(() => r.key(), 0, 255);
     if (verb === revokeListed) {

@@ -56,6 +56,17 @@ const readOutcome = (r: Reader) => r.encoded(() => ({ tag: r.u8(), op: r.u64(), 
 export const readEcho = (r: Reader) =>
   r.encoded(() => ({ first: r.literal("\x04"), op: r.u64(), answer: r.u8(0, 25), tag: r.take(16) }));
 
+/** `home` is the encoded Ref of the request that decides a pin. */
+export const readSight = (r: Reader) =>
+  r.encoded(() => ({
+    first: r.literal("\x05"),
+    op: r.u64(),
+    tag: r.take(16),
+    version: r.u64(),
+    home: r.optional(() => r.take(2 + 40 + 8)),
+    value: r.optional(() => r.bytes()),
+  }));
+
 export function readPart(r: Reader) {
   const stamp = readStamp(r);
   const leaves: Buffer[] = [];
@@ -68,8 +79,8 @@ export function readPart(r: Reader) {
       if (outcome.answer > 13) leastRules = Math.max(leastRules, outcome.answer > 22 ? 4 : 3);
       continue;
     }
-    if (r.peek() === 0x04) {
-      leaves.push(sha256(readEcho(r).encoded));
+    if (r.peek() === 0x04 || r.peek() === 0x05) {
+      leaves.push(sha256((r.peek() === 0x04 ? readEcho(r) : readSight(r)).encoded));
       leastRules = Math.max(leastRules, 5);
       continue;
     }

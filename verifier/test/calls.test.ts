@@ -21,7 +21,7 @@ interface Case {
   shows?: object;
 }
 
-const methods = { acquire: "Acquire", try: "Acquire", get: "Get", apply: "Apply", calloff: "CallOff" };
+const methods = { acquire: "Acquire", try: "Acquire", get: "Get", peek: "Get", apply: "Apply", calloff: "CallOff" };
 
 function claimOf({ mode, name: digits, issued = "0", add, atLeast }: Case["claims"][number]): Claim {
   const name = unhex(digits);
@@ -36,7 +36,7 @@ function claimOf({ mode, name: digits, issued = "0", add, atLeast }: Case["claim
 function shownBy(v: Case) {
   const cluster = clusterNamed(v.cluster);
   const filesOf = (set: number) => cluster.shards.map(() => cluster.sets.get(BigInt(set)) ?? assert.fail());
-  const form = formWith(v.claims.map(claimOf), methods[v.call], v.call === "try");
+  const form = { ...formWith(v.claims.map(claimOf), methods[v.call], v.call === "try"), peek: v.call === "peek" };
   assert.equal(hex(form.job), v.job ?? "", v.name);
   const checked = new Checked(new Trust(filesOf(v.now)), form, unhex(v.nonce));
   let answer = checked.check(filesOf(v.then), unhex(v.proof));

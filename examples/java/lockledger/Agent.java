@@ -95,6 +95,13 @@ public final class Agent implements AutoCloseable {
     return recordsOf(done, claims);
   }
 
+  /** Reads a record's last committed value, and waits for no holder. Two peeks are of two moments. It has no token. */
+  public Found peek(String name) throws AgentException {
+    List<Form.Claim> claims = Locks.shared(name).records;
+    var options = options(null, null, false).andThen(Wire::withPeek);
+    return recordsOf(call(Wire.GET, Form.Kind.PEEK, claims, null, options, deadlineAfter(timeout)), claims).get(name);
+  }
+
   /** Makes all the changes or none, and returns the records as they left them. After UNKNOWN it does not try again. */
   public Map<String, Found> apply(Change... changes) throws AgentException {
     return applyAs(null, changes);

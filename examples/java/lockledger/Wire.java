@@ -72,6 +72,10 @@ final class Wire {
     return join(options.withFirst(options.at(0) | 8192 >> 8), turn);
   }
 
+  static Bytes withPeek(Bytes options) {
+    return options.withFirst(options.at(0) | 16384 >> 8);
+  }
+
   /** Returns the list of an Acquire, a Get or an Apply. */
   static Bytes records(int kind, List<Form.Claim> claims) {
     return kind == CALL_OFF ? Bytes.EMPTY : list(claims.stream().map(claim -> {

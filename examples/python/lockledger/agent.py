@@ -36,6 +36,10 @@ class Agent(Calls[Grant]):
         """Is like get, and also gives each record's version."""
         return finish(self._read(copy_of(names), timeout))
 
+    def peek(self, name: str, timeout: float | None = None) -> Record:
+        """Reads a record's last committed value, and waits for no holder. Two peeks are of two moments."""
+        return finish(self._peek(name, timeout))
+
     def names(self, prefix: str, timeout: float | None = None) -> Iterator[str]:
         """Yields the names that start with prefix and have a value, in order. The timeout is for each page."""
         after = ""

@@ -35,6 +35,10 @@ class AsyncAgent(Calls[AsyncGrant]):
         """Is like Agent.read."""
         return self._read(copy_of(names), timeout)
 
+    def peek(self, name: str, timeout: float | None = None) -> Later[Record]:
+        """Is like Agent.peek."""
+        return self._peek(name, timeout)
+
     async def names(self, prefix: str, timeout: float | None = None) -> AsyncIterator[str]:
         """Is like Agent.names."""
         after = ""

@@ -80,6 +80,10 @@ class Calls(abc.ABC, Generic[G]):
         records = (await self._call("Get", {"names": names, "text": True}, timeout))["records"]
         return [Record(text_of(records, name), int(records[name]["version"])) for name in names]
 
+    async def _peek(self, name: str, timeout: float | None) -> Record:
+        records = (await self._call("Get", {"names": [name], "text": True, "peek": True}, timeout))["records"]
+        return Record(text_of(records, name), int(records[name]["version"]))
+
     async def _get(self, names: list[str], timeout: float | None) -> list[str | None]:
         return [record.text for record in await self._read(names, timeout)]
 

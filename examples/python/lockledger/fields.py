@@ -157,7 +157,7 @@ _TIMES = {"hold_ms": _U32, "lease_ms": _U32, "max_age_ms": _U64}
 
 SHAPES = {
     "Acquire": Shape(**_JOB, **_READ, **_TIMES, exclusive=_texts, shared=_texts, no_wait=_flag, repeatable=_flag),
-    "Get": Shape(**_READ, names=_texts),
+    "Get": Shape(**_READ, names=_texts, peek=_flag),
     "Apply": Shape(**_JOB, **_READ, changes=_steps(_CHANGE)),
     "CallOff": Shape(**_JOB),
     "Commit": Shape(grant=_text, proof=_flag, writes=_steps(Shape(**_WRITE))),

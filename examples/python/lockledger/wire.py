@@ -31,7 +31,7 @@ _CODES = (
 _RECORD, _NO_VALUE = Struct(">QQI"), 0xFFFFFFFF
 _NONCE, _IDS, _LABEL, _PROOF_FILE, _TURN = 2, 4, 64, 512, 8192
 _TIMES = (8, "hold_ms", U32), (16, "lease_ms", U32), (32, "max_age_ms", U64)
-_FLAGS = (128, "no_wait"), (256, "repeatable"), (_PROOF_FILE, "proof")
+_FLAGS = (128, "no_wait"), (256, "repeatable"), (_PROOF_FILE, "proof"), (16384, "peek")
 _MAX_BODY = (8 << 20) - 64  # a longer message would end the stream, and with it the other calls
 
 # A record's version, token and value.
@@ -63,6 +63,8 @@ class Request:
         elif self.kind == GET:
             self.locks = [(SHARED, name) for name in fields.get("names", ())]
             self._body = _list([_text(name) for _, name in self.locks])
+            if fields.get("peek") and (len(self.locks) != 1 or fields.get("proof")):
+                raise invalid("a peek takes one name, and has no proof")
         elif self.kind == APPLY:
             self.locks = [(EXCLUSIVE, change.name) for change in fields.get("changes", ())]
             self._body = _list([_change(change) for change in fields.get("changes", ())])

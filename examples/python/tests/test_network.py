@@ -137,6 +137,20 @@ class NetworkTest(AgentTest):
             self.assertEqual(words(outcomes), ["condition"] + ["already_exists"] * 50 + ["done"] * 50)
             self.assertEqual(outcomes[-1].values, {f"batch/{way}/99": "0", f"batch/{way}/100": "5"})
 
+    def test_a_peek_waits_for_no_holder(self) -> None:
+        names = [f"peek/{n}" for n in range(8)]
+        for by in agent, self.through(self.serve()[1]):
+            agent.apply([{"name": name, "text": "old"} for name in names])
+            before, held = by.read(names), agent.acquire({"exclusive": names})
+            self.assertEqual([by.peek(name) for name in names], before)
+            for name in names:
+                held.set(name, "new")
+            held.commit()
+            self.assertEqual([by.peek(name) for name in names], by.read(names))
+            self.assertIsNone(by.peek("peek/none").text)
+            with self.assert_fails("invalid_argument"):
+                by.call("Get", {"names": names, "peek": True})
+
     def test_a_call_off_says_that_a_run_has_started_the_job(self) -> None:
         remote = self.through(self.serve()[1])
         agent.acquire({"once": "started#run-1"}).mark_done()

@@ -44,6 +44,7 @@ def outcome_of(case: Any, proof: bytes) -> Any:
     cluster, call = cluster_named(case["cluster"]), case["call"]
     applies = call in ("apply", "calloff")
     form = form_with([claim_of(claim) for claim in case["claims"]], applies, applies or call == "get", call == "try")
+    form = form._replace(peek=call == "peek")
     assert form.job.hex() == case.get("job", "")
     then = files_of(cluster, case["then"])
     checked = Checked(Trust(files_of(cluster, case["now"])), form, bytes.fromhex(case["nonce"]))

@@ -80,6 +80,12 @@ export class Agent {
     return asked.map((name) => ({ text: textOf(records, name), version: BigInt(rowOf(records, name).version) }));
   }
 
+  /** Reads a record's last committed value, and waits for no holder. Two peeks are of two moments. */
+  async peek(name: string, signal?: AbortSignal): Promise<Read> {
+    const { records } = await this.call("Get", { names: [name], text: true, peek: true }, signal);
+    return { text: textOf(records, name), version: BigInt(rowOf(records, name).version) };
+  }
+
   /** Yields the names that start with prefix and have a value, in order. */
   async *names(prefix: string, signal?: AbortSignal): AsyncGenerator<string> {
     let after = "";
@@ -170,8 +176,8 @@ export class Agent {
    * A job runs once the one before it is done, refused by a condition, failed or called off. Any other error throws
    * BatchStopped: repeat the whole batch then. If a job has no id or a wrong field, none runs.
    */
-  async batch(jobs: Job[], retryForMs = 60_000, signal?: AbortSignal): Promise<Outcome[]> {
-    const bodyOf = (job: Job) => ({ ...job, text: true }) as const;
+  async batch(jobs: BatchJob[], retryForMs = 60_000, signal?: AbortSignal): Promise<Outcome[]> {
+    const bodyOf = (job: BatchJob) => ({ ...job, text: true }) as const;
     jobs = copyOf(jobs);
     if (jobs.some((job) => this.#request("Apply", bodyOf(job)).fields.once === undefined)) {
       throw new AgentError("invalid_argument", "each job of a batch needs a once id");

@@ -6,7 +6,7 @@ import type { Bytes } from "./fields.js";
 import type { Change, JobID } from "./requests.js";
 
 /** One job of a batch. */
-export interface Job extends JobID {
+export interface BatchJob extends JobID {
   once: string;
   changes: Change[];
 }
@@ -42,12 +42,13 @@ const [firstWindow, longestWindow] = [64, 2048];
 
 /** `apply` sends a job once if it is given a turn, and otherwise tries again as Agent.apply does. */
 export async function runBatch(
-  jobs: Job[],
-  apply: (job: Job, turn?: [line: Bytes, place: number]) => Promise<Values>,
+  jobs: BatchJob[],
+  apply: (job: BatchJob, turn?: [line: Bytes, place: number]) => Promise<Values>,
 ): Promise<Outcome[]> {
   const skipped = new AgentError("aborted", "an earlier job has no ending", { reason: "skipped" });
   const outcomes: Outcome[] = jobs.map(() => ({ error: skipped }));
-  const run = (job: Job, turn?: [Bytes, number]) => apply(job, turn).then((values): Outcome => ({ values }), failed);
+  const run = (job: BatchJob, turn?: [Bytes, number]) =>
+    apply(job, turn).then((values): Outcome => ({ values }), failed);
   // Only an ending ends a doubt, since any other error would say that nothing was written.
   const note = (at: number, now: Outcome) => {
     const was = outcomes[at] as Outcome;
@@ -63,7 +64,7 @@ export async function runBatch(
     const ended = stop < 0 ? tries.length : stop;
     [first, window] = [first + ended, Math.min(2 * ended + 2, longestWindow)];
     if (stop === 0 || (stop > 0 && tries[stop]?.error?.reason !== "busy")) {
-      const outcome = note(first, await run(jobs[first] as Job));
+      const outcome = note(first, await run(jobs[first] as BatchJob));
       if (outcome.error && !hasEnded(outcome)) {
         throw new BatchStopped(outcomes, first, outcome.error);
       }

@@ -21,6 +21,7 @@ export interface Asked {
   noWait?: boolean;
   label?: Buffer;
   turn?: Buffer;
+  peek?: boolean;
 }
 
 /** A call, and what its proofs have shown. The checks return the log's answer, or zero if they show none. */

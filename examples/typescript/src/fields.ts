@@ -152,7 +152,7 @@ const onGrant = shape({ grant: text });
 
 const shapeOf = {
   Acquire: shape({ ...job, ...reading, ...acquiring, ...times }),
-  Get: shape({ ...reading, names: listOf(text) }),
+  Get: shape({ ...reading, names: listOf(text), peek: flag }),
   Apply: shape({ ...job, ...reading, changes: steps(change) }),
   CallOff: shape(job),
   Commit: shape({ grant: text, proof: flag, writes: steps(shape(write)) }),

@@ -175,6 +175,7 @@ class Proving implements Exchange {
       noWait: fields.noWait,
       label: optional(fields.label),
       turn: optional(turn?.encoded),
+      peek: fields.peek,
     };
     this.#checked = network.profile.begin(asked, this.#nonce);
     if (turn?.place && !this.#checked.inTurn) {

@@ -86,7 +86,10 @@ export class Request {
     }
   }
 
-  #addOptions({ once, issued, holdMs, leaseMs, maxAgeMs, label, noWait, repeatable, proof }: Fields): void {
+  #addOptions({ once, issued, holdMs, leaseMs, maxAgeMs, label, noWait, repeatable, proof, peek }: Fields): void {
+    if (peek && proof) {
+      throw invalid("a peek has no proof");
+    }
     if (once === undefined && (issued !== undefined || this.method === "CallOff")) {
       throw invalid("the once id is missing");
     }
@@ -95,7 +98,7 @@ export class Request {
     this.#option(16, !!leaseMs && u32(Number(leaseMs)));
     this.#option(32, !!maxAgeMs && u64(maxAgeMs));
     this.#option(64, !!label && text(label));
-    this.#bits |= (noWait ? 128 : 0) | (repeatable ? 256 : 0) | (proof ? proofFile : 0);
+    this.#bits |= (noWait ? 128 : 0) | (repeatable ? 256 : 0) | (proof ? proofFile : 0) | (peek ? 16384 : 0);
   }
 
   #option(bit: number, argument: Bytes | false): void {

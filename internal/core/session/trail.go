@@ -31,7 +31,7 @@ type Trail struct {
 type trailed struct {
 	request *Request
 	shard   uint16
-	look    *byte // the id's name
+	look    *byte // the id's name, or a peek's own copy of its record's
 	echoed  bool  // without that, its entries would pass for another request's
 }
 
@@ -55,8 +55,11 @@ func (t *Trail) HeldTogether(claims int, record func(int) *Record) {
 // begin is told of a request that is being sent. That takes the place of any earlier attempt.
 func (t *Trail) begin(shard uint16, r *Request) {
 	next := trailed{request: r, shard: shard}
-	if r.Op.Verb == wire.Look {
+	switch r.Op.Verb {
+	case wire.Look:
 		next.look = &r.Op.Claims[0].Name[0]
+	case wire.Peek:
+		next.look = &r.Op.Rest.Name[0]
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -70,14 +73,15 @@ func (t *Trail) begin(shard uint16, r *Request) {
 
 // note keeps an item of a request if it can prove anything.
 func (t *Trail) note(r *Request, it Certified) {
-	if it.Answer == wire.Echoed && it.Echo().Answer == wire.Done || it.Answer != wire.Echoed && (it.Answer != 0 || it.Kind == lock.Queued || it.Kind == lock.Expired) {
+	tagged := it.Answer == wire.Echoed || it.Answer == wire.Sighted
+	if it.Answer == wire.Echoed && it.Echo().Answer == wire.Done || !tagged && (it.Answer != 0 || it.Kind == lock.Queued || it.Kind == lock.Expired) {
 		return
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if n := slices.IndexFunc(t.requests, func(e trailed) bool { return e.request == r }); n >= 0 {
 		t.items = append(t.items, trailedItem{it.Source, n})
-		t.requests[n].echoed = t.requests[n].echoed || it.Answer == wire.Echoed
+		t.requests[n].echoed = t.requests[n].echoed || tagged
 	}
 }
 

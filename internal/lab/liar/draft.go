@@ -224,6 +224,8 @@ func (p *part) encode() ([]byte, sig.Hash) {
 		switch it := &p.items[i]; {
 		case it.Answer == wire.Echoed:
 			w.Echo(it.Echo())
+		case it.Answer == wire.Sighted:
+			w.Sight(new(it.Sight()))
 		case it.Answer != 0:
 			w.Outcome(it.Op, it.Answer)
 		case it.Kind.Grants():

@@ -65,15 +65,16 @@ const (
 	OneTry
 	withRunBy
 	withTurn
+	Peek
 	knownOptions = 1<<iota - 1
 )
 
 var optionsFor = [len(callNames)]Option{
-	Acquire:    knownOptions &^ (withRunBy | withTurn),
+	Acquire:    knownOptions &^ (withRunBy | withTurn | Peek),
 	Commit:     withNonce | ProofFile,
 	MarkDone:   withNonce,
 	MarkFailed: withNonce,
-	Get:        withNonce | withLabel | ProofFile | OneTry,
+	Get:        withNonce | withLabel | ProofFile | OneTry | Peek,
 	Apply:      withNonce | withIDs | withLabel | ProofFile | withMemo | OneTry | withRunBy | withTurn,
 	CallOff:    withNonce | withIDs | OneTry,
 }

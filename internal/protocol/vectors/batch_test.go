@@ -230,6 +230,8 @@ func frames() []piece {
 		}), acquire(record)), evidence.ForgedFrame, record),
 		badBatch("an altered frame with an apply in turn", forged(inTurn(1)), evidence.ForgedFrame, wire.OncePrefix+"id"),
 		badBatch("an altered frame with an apply in turn that has two ids", forged(inTurn(2)), evidence.ForgedFrame, ""),
+		badBatch("an altered frame with a peek before its request", forged(wire.Op{Verb: wire.Peek, Nonce: wire.Nonce{1}, Name: []byte("other")},
+			wire.Op{Verb: wire.IsOpen, Nonce: wire.Nonce{1}, Across: new(wire.Across)}, acquire(record)), evidence.ForgedFrame, record),
 		badBatch("an altered frame with too many successors", forged(with(revocation, func(op *wire.Op) { op.Successors = make([]sig.PublicKey, 256) }), acquire(record)), evidence.ForgedFrame, ""),
 	}
 }

@@ -261,10 +261,18 @@ func echoItem(op uint64, a wire.Answer, tag wire.Tag) (it wire.Item) {
 	return it
 }
 
+func sightItem(tag wire.Tag, value string, home *wire.Ref) (it wire.Item) {
+	it.Op, it.Answer, it.Value = 2, wire.Sighted, encode(&wire.Sight{Op: 2, Tag: tag, Version: 3, Home: home, HasValue: value != "", Value: []byte(value)})
+	return it
+}
+
 func leafBytes(it wire.Item) []byte {
-	if it.Answer == wire.Echoed {
+	switch {
+	case it.Answer == wire.Echoed:
 		return encode(new(it.Echo()))
-	} else if it.Answer != 0 {
+	case it.Answer == wire.Sighted:
+		return it.Value
+	case it.Answer != 0:
 		return encode(&wire.Outcome{Op: it.Op, Answer: it.Answer})
 	}
 	return encode(&it.Entry)

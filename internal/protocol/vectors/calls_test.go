@@ -230,7 +230,7 @@ type calls []*callVector
 
 func (all *calls) add(name string, op wire.Op, proof ...clipped) *callVector {
 	v := &callVector{Name: name, Cluster: "main", Nonce: op.Nonce[:], Proof: proofOf(proof...), op: op}
-	v.Call = map[wire.Verb]string{wire.Acquire: "acquire", wire.Try: "try", wire.Get: "get", wire.Apply: "apply"}[op.Verb]
+	v.Call = map[wire.Verb]string{wire.Acquire: "acquire", wire.Try: "try", wire.Get: "get", wire.Peek: "peek", wire.Apply: "apply"}[op.Verb]
 	if len(op.Terms) > 0 {
 		v.Job = op.Job[:]
 	}
@@ -480,6 +480,45 @@ func (all *calls) ofMoments() {
 	all.add("its home refuses the commit", refused, near, far, clip(0, atMoment(refused, grants, wire.Denied, wire.Write{Value: memo}))).answers(wire.Denied)
 }
 
+func (v *callVector) sees(value string) {
+	v.Shows = &shownVector{Answer: wire.Done, Granted: []recordVector{{optional([]byte(value), value != ""), 3, 0}}}
+}
+
+func (all *calls) ofPeeks() {
+	peek := with(locking(wire.Peek, lock.Shared, payee), func(op *wire.Op) { op.Name = []byte(payee) })
+	old := with(peek, func(op *wire.Op) { op.Nonce[0]++ })
+	home, next := &wire.Ref{Session: stranger.Session, Op: 7}, &wire.Ref{Session: stranger.Session, Op: 8}
+	// Each is in the batch with that index.
+	seen := func(index uint64, value string, home *wire.Ref) clipped {
+		p := partOf(busy, sightItem(peek.Tag(), value, home))
+		return clipped{under(showAt(0, p), func(h *wire.Header) { h.Rules, h.Shard, h.Index = 5, 1, index }).Place, p, []int{1}}
+	}
+	asked := func(shard uint16, nonce wire.Nonce, home *wire.Ref, a wire.Answer) clipped {
+		return clip(shard, echoOf(wire.Op{Verb: wire.IsOpen, Nonce: nonce, Across: &wire.Across{Home: *home}}, a))
+	}
+	pinned := seen(5, "100", home)
+	all.add("a peek", peek, seen(5, "100", nil)).sees("100")
+	all.add("a peek at no value", peek, seen(5, "", nil)).sees("")
+	all.add("a peek with no proof", peek).answers(verify.Unproved)
+	all.add("an old peek", peek, clip(1, sightItem(old.Tag(), "90", nil))).fails("call")
+	all.add("a peek at another record", peek, clip(1, sightItem(new(with(peek, func(op *wire.Op) { op.Name = []byte(payer) })).Tag(), "90", nil))).fails("call")
+	all.add("a peek in another shard", peek, clip(0, sightItem(peek.Tag(), "90", nil))).fails("call")
+	all.add("a grant for a peek", peek, clip(1, granting(0, payee, lock.Read, lock.Shared), echoOf(peek, 0))).fails("call")
+	get := locking(wire.Get, lock.Shared, payee)
+	all.add("a peek for a Get", get, clip(1, sightItem(get.Tag(), "90", nil), echoOf(get, 0))).fails("call")
+	all.add("a peek that is forbidden", peek, clip(1, echoOf(peek, wire.Forbidden))).answers(wire.Forbidden)
+	all.add("a peek at a pin", peek, pinned).answers(verify.Unproved)
+	all.add("the pin's home is open", peek, pinned, asked(0, peek.Nonce, home, wire.Busy)).sees("100")
+	all.add("the pin's home has ended", peek, pinned, asked(0, peek.Nonce, home, wire.NotOpen)).answers(verify.Unproved)
+	all.add("the pin's home was open before the call", peek, pinned, asked(0, old.Nonce, home, wire.Busy)).answers(verify.Unproved)
+	all.add("another request is open", peek, pinned, asked(0, peek.Nonce, next, wire.Busy)).answers(verify.Unproved)
+	all.add("another shard says that it is open", peek, pinned, asked(1, peek.Nonce, home, wire.Busy)).answers(verify.Unproved)
+	all.add("the pin is still there", peek, pinned, seen(6, "100", home)).answers(verify.Unproved)
+	all.add("the pin has gone", peek, pinned, seen(6, "125", nil)).sees("125")
+	all.add("another pin has taken its place", peek, pinned, seen(6, "125", next)).sees("125")
+	all.add("the same, with the sights swapped", peek, seen(6, "125", next), pinned).answers(verify.Unproved)
+}
+
 func (v *callVector) check() (*shownVector, error) {
 	f, call := files[v.Cluster], verify.Call{Op: v.op}
 	trust := verify.Trust{Then: slices.Repeat([]*cluster.File{f.OfSet(v.Then)}, 2), Now: slices.Repeat([]*cluster.File{f.OfSet(v.Now)}, 2), Certificates: &certificates}
@@ -493,6 +532,8 @@ func (v *callVector) check() (*shownVector, error) {
 		return nil, err
 	} else if answer != wire.Done {
 		return &shownVector{Answer: answer}, nil
+	} else if s := call.Sight; call.Verb == wire.Peek {
+		return &shownVector{Answer: answer, Granted: []recordVector{{optional(s.Value, s.HasValue), s.Version, 0}}}, nil
 	}
 	shown := &shownVector{Answer: answer, Verdict: call.Result.Verdict}
 	for _, t := range call.Tickets {
@@ -511,6 +552,7 @@ func TestCalls(t *testing.T) {
 	all.ofLocks()
 	all.ofJobs()
 	all.ofMoments()
+	all.ofPeeks()
 	for _, v := range all {
 		shown, err := v.check()
 		expect(t, v.Name, err, v.Failure, shown, v.Shows)

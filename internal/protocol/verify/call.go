@@ -20,13 +20,15 @@ const Unproved wire.Answer = 0
 
 // Call is what a worker has asked of an agent, and what it has been shown.
 type Call struct {
-	// Op is an Acquire, Try, Get or Apply with a nonce, in any number of shards. Its Job is what it asks about its ids with.
+	// Op is an Acquire, Try, Get, Peek or Apply with a nonce, in any number of shards. Its Job is what it asks about its ids with.
 	wire.Op
 
 	// Tickets has one for each claim.
 	Tickets []Ticket
 	// Result is what an Apply's plan gives for the granted values.
 	Result job.Result
+	// Sight is what a Peek has found.
+	Sight wire.Sight
 	// About has the ids of which an answer is about one.
 	About []wire.Claim
 
@@ -70,7 +72,9 @@ type echo struct {
 // Check returns what a proof shows: Done, Unproved or a refusal. Done means that all is granted, that a Get's values are of one moment,
 // and that an Apply has written its Result. After a Behind, the same proof may be checked again. After any other error the agent has lied.
 func (c *Call) Check(t *Trust, proof []byte) (wire.Answer, error) {
-	if err := c.take(t, proof); err != nil {
+	if c.Verb == wire.Peek {
+		return c.checkPeek(t, proof)
+	} else if err := c.take(t, proof); err != nil {
 		return Unproved, err
 	}
 	for i, id := range c.Claims[:wire.IDs(c.Claims)] {
@@ -175,13 +179,12 @@ func (c *Call) Saved(writes []wire.Write) bool {
 	return true
 }
 
-// take checks a proof, and gives each of its items its place in the call.
-func (c *Call) take(t *Trust, proof []byte) error {
+// leaves checks a proof, keeps its echoes, and returns the rest.
+func (c *Call) leaves(t *Trust, proof []byte) (entries []Seen, _ error) {
 	clippings, err := t.clippings(proof)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	var entries []Seen
 	for i := range clippings {
 		for n := range clippings[i].Leaves {
 			if s := (Seen{&clippings[i].Leaves[n], &clippings[i].Place}); s.Answer == wire.Echoed {
@@ -190,6 +193,15 @@ func (c *Call) take(t *Trust, proof []byte) error {
 				entries = append(entries, s)
 			}
 		}
+	}
+	return entries, nil
+}
+
+// take checks a proof, and gives each of its items its place in the call.
+func (c *Call) take(t *Trust, proof []byte) error {
+	entries, err := c.leaves(t, proof)
+	if err != nil {
+		return err
 	}
 	if c.Tickets == nil {
 		c.Tickets = make([]Ticket, len(c.Claims))
@@ -257,7 +269,7 @@ func (c *Call) echoOf(shard uint16, asked *wire.Op) *echo {
 // takeEntry takes a grant or an end, if it belongs to an echoed request.
 func (c *Call) takeEntry(s Seen) error {
 	n := slices.IndexFunc(c.legs, func(l leg) bool { return l.echo != nil && l.echo.request == s.ref() })
-	if n < 0 || int(s.Claim) >= len(c.legs[n].claims) {
+	if n < 0 || s.Answer != 0 || int(s.Claim) >= len(c.legs[n].claims) {
 		return ErrNotThisCall
 	}
 	i := c.legs[n].claims[s.Claim]

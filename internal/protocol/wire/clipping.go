@@ -20,7 +20,7 @@ type Clipping struct {
 	Leaves []Leaf
 }
 
-// Leaf is an echo or an entry, with its path to the root of its part's items. Only a grant has its Content.
+// Leaf is an echo, a sight or an entry, with its path to the root of its part's items. Only a grant has its Content.
 type Leaf struct {
 	Item
 	Path merkle.WidePath
@@ -28,8 +28,11 @@ type Leaf struct {
 
 // Hash is where the path starts.
 func (l *Leaf) Hash() sig.Hash {
-	if l.Answer == Echoed {
+	switch l.Answer {
+	case Echoed:
 		return new(l.Echo()).Hash()
+	case Sighted:
+		return sig.Sum(l.Value)
 	}
 	return l.Entry.Hash()
 }
@@ -41,6 +44,12 @@ func (l *Leaf) Code(c *codec.Coder) {
 		if new(NonceEcho).Code(c); c.Err() == nil {
 			l.setOutcome(rest[:echoSize])
 		}
+	case c.Reading() && len(rest) > 0 && rest[0] == tagSight:
+		if new(Sight).Code(c); c.Err() == nil {
+			l.setOutcome(rest[:len(rest)-len(c.Rest())])
+		}
+	case l.Answer == Sighted:
+		new(l.Sight()).Code(c)
 	case l.Answer == Echoed:
 		new(l.Echo()).Code(c)
 	default:

@@ -22,6 +22,8 @@ const (
 	asksApply
 	asksLook
 	asksCommit
+	asksPeek
+	asksIsOpen
 )
 
 func (v Verb) asks() uint8 {
@@ -34,6 +36,10 @@ func (v Verb) asks() uint8 {
 		return asksLook
 	case Commit, Decide:
 		return asksCommit
+	case Peek:
+		return asksPeek
+	case IsOpen:
+		return asksIsOpen
 	}
 	return 0
 }
@@ -47,6 +53,9 @@ func (op *Op) AppendAsked(b []byte) []byte {
 	codec.U8(&c, &kind)
 	if c.Fixed(op.Nonce[:]); kind == asksCommit {
 		codeWrites(&c, &op.Writes)
+		return c.Rest()
+	} else if kind >= asksPeek {
+		op.codeArguments(&c, false)
 		return c.Rest()
 	}
 	op.codeClaims(&c, MaxRecords, 0)

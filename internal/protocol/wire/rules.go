@@ -177,4 +177,6 @@ const (
 	LargeRequests Feature = 5
 	// Turns lets an Apply have a Turn.
 	Turns Feature = 5
+	// Peeks adds the verbs Peek and IsOpen.
+	Peeks Feature = 5
 )

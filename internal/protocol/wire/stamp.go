@@ -10,6 +10,7 @@ import (
 const (
 	tagOutcome = 0x03
 	tagEcho    = 0x04
+	tagSight   = 0x05
 	tagStamp   = 0x20
 	tagParcel  = 0x21
 )

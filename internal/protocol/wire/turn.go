@@ -9,9 +9,6 @@ type Turn struct {
 	Place uint32 // from zero
 }
 
-// applyInTurn stands for the verb of an Apply that has a Turn.
-const applyInTurn = HoldOn + 1
-
 // Code implements codec.Format.
 func (t *Turn) Code(c *codec.Coder) {
 	codec.U64(c, &t.Line)

@@ -51,7 +51,7 @@ func (a *Agent) Acquire(ctx context.Context, r *agentpb.AcquireRequest) (_ *agen
 func (a *Agent) Get(ctx context.Context, r *agentpb.GetRequest) (*agentpb.GetResponse, error) {
 	return reading(ctx, a, func() (*agentpb.GetResponse, error) {
 		c := newRequest()
-		c.Kind, c.Locks, c.Flags, c.Label = stream.Get, appendLocks(c.Locks, lock.Shared, r.Names), flag(stream.ProofFile, r.Proof), r.Label
+		c.Kind, c.Locks, c.Flags, c.Label = stream.Get, appendLocks(c.Locks, lock.Shared, r.Names), flag(stream.ProofFile, r.Proof)|flag(stream.Peek, r.Peek), r.Label
 		answer, err := a.unary.request(ctx, c)
 		if err != nil {
 			return nil, err

@@ -66,7 +66,7 @@ func (c *call) beginRequest() {
 	switch {
 	case err != nil:
 		c.answer(nil, err)
-	case c.Has(stream.ProofFile) || c.borrow(noWaiting) != nil:
+	case c.Has(stream.ProofFile|stream.Peek) || c.borrow(noWaiting) != nil:
 		c.await(started.Call{}, nil)
 	default:
 		c.await(c.start())
@@ -93,6 +93,10 @@ func (c *call) check() error {
 			if c.runBy = now + left; left <= 0 {
 				return session.ErrLate
 			}
+		}
+	case stream.Get:
+		if c.Has(stream.Peek) && (len(c.Locks) != 1 || c.Has(stream.ProofFile)) {
+			return fmt.Errorf("%w: a peek takes one name, and has no proof", lockledger.ErrInvalid)
 		}
 	case stream.CallOff:
 		if len(c.IDs) != 1 {
@@ -201,6 +205,8 @@ func (c *call) try(ctx context.Context) (err error) {
 		return err
 	}
 	switch {
+	case c.Has(stream.Peek):
+		c.result, err = c.client.Peek(ctx, c.name(0))
 	case c.Kind == stream.Get:
 		c.result, err = c.client.Read(ctx, c.names()...)
 	case c.Kind == stream.Apply:

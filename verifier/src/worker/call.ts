@@ -4,7 +4,7 @@ import { sha256 } from "../crypto.js";
 import { applied, checkItem, shows, valueHash, versionAfter } from "../lock.js";
 import { proofMagic } from "../proof.js";
 import { counted, int, must } from "../reader.js";
-import { certified, type Echo, type Seen } from "./clippings.js";
+import { certified, type Echo, type Seen, type Sight } from "./clippings.js";
 import {
   type Claim,
   calledOff,
@@ -42,6 +42,7 @@ export class Checked {
   /** The lowest shard comes first. */
   readonly #legs: Leg[] = [];
   #echoes: Echo[] | undefined;
+  #sight: Sight | undefined;
 
   constructor(
     private readonly trust: Trust,
@@ -73,6 +74,7 @@ export class Checked {
 
   /** Returns done, unproved or a refusal. Done means that all is granted, and that an Apply has its result. */
   check(then: readonly Cluster[], proof: Buffer): number {
+    if (this.form.peek) return this.#checkPeek(then, proof);
     this.#take(then, proof);
     const used = this.#tickets.find((t) => isID(t) && t.grant && shows(t.grant.item).version > 0n);
     if (used) return answerOfUsedID(used.grant?.content?.value, this.form.job);
@@ -122,6 +124,7 @@ export class Checked {
 
   /** Returns each claim's record as it was granted. */
   granted(): Found[] {
+    if (this.#sight) return [{ version: this.#sight.version, token: 0n, value: this.#sight.value }];
     return this.#tickets.map(({ grant }) => {
       const { item, content } = grant as Seen;
       return {
@@ -167,8 +170,32 @@ export class Checked {
     return Buffer.concat([encoded, ...rest, path, place, certified]);
   }
 
+  /** The last sight counts, unless its pin's home may have decided before the call began. */
+  #checkPeek(then: readonly Cluster[], proof: Buffer): number {
+    const { echoes, sights, entries } = certified(this.trust, then, proof);
+    const tagFor = (kind: number, asked: Buffer) => sha256(Buffer.of(kind), this.nonce, asked).subarray(0, 16);
+    const [{ shard }, tag] = [this.#legs[0] as Leg, tagFor(5, counted((this.#tickets[0] as Ticket).name))];
+    const own = entries.length === 0 && sights.every((sight) => sight.shard === shard && sight.tag.equals(tag));
+    must(own, "call", "it has an item that the call did not ask for");
+    this.#echoes = echoes;
+    const last = sights.at(-1);
+    const stands = ({ home, index }: Sight) =>
+      !home ||
+      this.#echo(home.readUInt16BE(), tagFor(6, home))?.answer === busy[0] ||
+      sights.some((earlier) => earlier.index < index && !earlier.home?.equals(home));
+    if (last && stands(last)) {
+      this.#sight = last;
+      return answers.done;
+    }
+    const refused = echoes.find(
+      (echo) => echo.shard === shard && echo.tag.equals(tag) && refusals.includes(echo.answer),
+    );
+    return refused?.answer ?? answers.unproved;
+  }
+
   #take(then: readonly Cluster[], proof: Buffer): void {
-    const { echoes, entries } = certified(this.trust, then, proof);
+    const { echoes, sights, entries } = certified(this.trust, then, proof);
+    must(sights.length === 0, "call", "it has a sight that the call did not ask for");
     const isFirst = !this.#echoes;
     this.#echoes = [...(this.#echoes ?? []), ...echoes];
     if (isFirst) this.#findRequests();

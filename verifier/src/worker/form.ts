@@ -29,6 +29,8 @@ export interface Asked {
   label?: Buffer;
   /** An Apply's, as it is encoded. */
   turn?: Buffer;
+  /** For a Get. */
+  peek?: boolean;
 }
 
 /** A lock. Only an id has a date, which is zero for none. Only an Apply's record has a change. */
@@ -40,7 +42,7 @@ export interface Claim {
 }
 
 /** `memo` is what its ids will remember, and `job` what it asks about them with. One that `passes` keeps no lock. */
-export type Form = ReturnType<typeof formWith> & { turn?: Buffer };
+export type Form = ReturnType<typeof formWith> & { turn?: Buffer; peek?: boolean };
 
 /** Each claim's position and new value. Undefined deletes. */
 export type Writes = Map<number, Buffer | undefined>;
@@ -59,7 +61,8 @@ export const calledOff = withEnding(3, Buffer.alloc(12));
 export const unclear = Buffer.concat([Buffer.of(0), shortDigest([], 6), Buffer.alloc(5)]);
 
 /** Returns the form of an Acquire, Get, Apply or CallOff. It fails with **invalid** or **too-large**. */
-export function formOf({ method, locks, changes = [], once, issued, noWait = false, label, turn }: Asked): Form {
+export function formOf({ method, locks, changes = [], once, issued, noWait = false, label, turn, peek }: Asked): Form {
+  must(!peek || locks.length === 1, "invalid", "a peek takes one name");
   const byName = new Map<string, Claim>();
   for (const [at, { mode, name }] of locks.entries()) {
     const [key, change] = [name.toString("latin1"), changes[at]];
@@ -86,7 +89,7 @@ export function formOf({ method, locks, changes = [], once, issued, noWait = fal
   const all = changes.reduce((sum, { value }) => sum + (value?.length ?? 0), asked);
   must(all <= maxAsked, "too-large", `names and values, with 32 bytes for each record, may have ${maxAsked} bytes`);
   const hasLongValues = all - asked >= 512;
-  return { ...formWith(claims, method, noWait), turn: hasLongValues ? undefined : turn };
+  return { ...formWith(claims, method, noWait), turn: hasLongValues ? undefined : turn, peek };
 }
 
 /** Works out the memo of sorted claims. */

@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import lockledger.checks.Clippings.Echo;
 import lockledger.checks.Clippings.Seen;
+import lockledger.checks.Clippings.Sight;
 import lockledger.checks.Form.Claim;
 
 /** A call, and what proofs have shown of it. Nothing else that the agent says counts. */
@@ -38,6 +39,7 @@ public final class Checked {
   private final Map<Integer, Echo> requests = new HashMap<>();
   private Bytes memo;
   private Plan plan;
+  private Sight sight;
   private Map<Integer, Bytes> saved = new HashMap<>();
 
   private Bytes turn = Bytes.EMPTY;
@@ -77,6 +79,9 @@ public final class Checked {
    * After a Refusal that is `behind`, the same proof may be checked again.
    */
   public synchronized int check(List<Cluster> then, Bytes proof) {
+    if (form.kind == Form.Kind.PEEK) {
+      return checkPeek(new Clippings(trust, then, proof));
+    }
     take(then, proof);
     for (int at = 0; at < claims.size(); at++) {
       if (claims.get(at).isId() && grants[at] != null && grants[at].entry().before.version != 0) {
@@ -130,6 +135,9 @@ public final class Checked {
 
   /** Returns each claim's record as it was granted. */
   public synchronized List<Plan.State> granted() {
+    if (sight != null) {
+      return List.of(new Plan.State(sight.version(), 0, sight.value()));
+    }
     return Arrays.stream(grants)
         .map(Seen::entry)
         .map(grant -> {
@@ -176,8 +184,35 @@ public final class Checked {
     return join(seen.item(), rest, seen.path(), seen.place().encoded(), batch);
   }
 
+  /** The last sight counts, unless its pin's home may have decided before the call began. */
+  private int checkPeek(Clippings clippings) {
+    int shard = legs.firstKey();
+    Bytes tag = Bytes.hash(number(1, 5), nonce, claims.get(0).name().counted(4)).slice(0, 16);
+    List<Sight> sights = clippings.sights;
+    boolean own = sights.stream().allMatch(s -> s.header().shard() == shard && s.tag().equals(tag));
+    must(own && clippings.entries.isEmpty(), "call", "it has an item that the call did not ask for");
+    echoes.addAll(clippings.echoes);
+    if (!sights.isEmpty() && stands(sights.get(sights.size() - 1), sights)) {
+      sight = sights.get(sights.size() - 1);
+      return DONE;
+    }
+    var answers = echoes.stream().filter(e -> e.request().shard() == shard && e.tag().equals(tag)).map(Echo::answer);
+    return answers.filter(REFUSALS::contains).findFirst().orElse(UNPROVED);
+  }
+
+  private boolean stands(Sight last, List<Sight> all) {
+    Bytes home = last.home();
+    if (home.size() == 0) {
+      return true;
+    }
+    Echo isOpen = echo((int) new Reader(home).number(2), Bytes.hash(number(1, 6), nonce, home).slice(0, 16));
+    return isOpen != null && isOpen.answer() == 2
+        || all.stream().anyMatch(s -> s.header().index() < last.header().index() && !s.home().equals(home));
+  }
+
   private void take(List<Cluster> then, Bytes proof) {
     var clippings = new Clippings(trust, then, proof);
+    must(clippings.sights.isEmpty(), "call", "it has a sight that the call did not ask for");
     echoes.addAll(clippings.echoes);
     if (requests.isEmpty()) {
       findRequests();

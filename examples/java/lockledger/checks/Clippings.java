@@ -8,13 +8,16 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 
-/** The echoes and entries of a proof, each of which is in a certified batch. */
+/** The echoes, sights and entries of a proof, each of which is in a certified batch. */
 final class Clippings {
   private static final int MAX_LEAVES = 49_152, HOP_SIZE = 133 + 32;
 
   record Request(int shard, Bytes session, long op) {}
 
   record Echo(Request request, int answer, Bytes tag) {}
+
+  /** `home` is the encoded Ref of the request that decides a pin, or empty. */
+  record Sight(Header header, Bytes tag, long version, Bytes home, Bytes value) {}
 
   /** Where a part is in the log. `encoded` goes from its Opener to its partPath. */
   record Place(Bytes encoded, Header header, Bytes certificate) {}
@@ -23,6 +26,7 @@ final class Clippings {
   record Seen(Request request, Entry entry, Bytes item, Bytes path, Place place) {}
 
   final List<Echo> echoes = new ArrayList<>();
+  final List<Sight> sights = new ArrayList<>();
   final List<Seen> entries = new ArrayList<>();
 
   /** Reads a proof, or refuses it. */
@@ -52,11 +56,16 @@ final class Clippings {
   /** Returns the root of the part's items. */
   private Bytes readLeaves(Reader r, Bytes session, Place place) {
     var roots = new HashSet<Bytes>();
-    for (int n = r.within(2, 1, MAX_LEAVES - echoes.size() - entries.size()); n > 0; n--) {
+    for (int n = r.within(2, 1, MAX_LEAVES - echoes.size() - sights.size() - entries.size()); n > 0; n--) {
       int start = r.at, shard = place.header.shard();
       if (r.peek() == 4) {
         r.take(1);
         echoes.add(new Echo(new Request(shard, session, r.number(8)), r.within(1, 0, 25), r.take(16)));
+        roots.add(r.climbWide(Bytes.hash(r.since(start))));
+      } else if (r.peek() == 5) {
+        r.take(9);
+        sights.add(new Sight(place.header, r.take(16), r.number(8), r.take(50 * r.within(1, 0, 1)),
+            r.within(1, 0, 1) == 1 ? r.take(r.number(4)) : null));
         roots.add(r.climbWide(Bytes.hash(r.since(start))));
       } else {
         Entry entry = Entry.readItem(r);

@@ -24,7 +24,7 @@ public final class Form {
   static final Bytes UNCLEAR = join(Bytes.zeros(1), shortDigest(Bytes.EMPTY, 6), Bytes.zeros(5));
   private static final int MAX_VALUE = 64 << 10, MAX_NAME = 256, MAX_ASKED = 3 << 19;
 
-  public enum Kind { ACQUIRE, TRY, GET, APPLY }
+  public enum Kind { ACQUIRE, TRY, GET, PEEK, APPLY }
 
   /** A change to a record. One that has neither `add` nor `value` deletes. */
   public record Step(BigInteger add, Bytes value, long floor, Long ifVersion, boolean ifExists) {

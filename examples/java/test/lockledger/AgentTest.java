@@ -176,6 +176,21 @@ final class AgentTest {
     expect("run again", "run 3", valueOf("whole"));
   }
 
+  void testAPeekWaitsForNoHolder() throws Exception {
+    String[] names = IntStream.range(0, 8).mapToObj(n -> "peek/" + n).toArray(String[]::new);
+    try (Grant grant = agent.acquire(Locks.exclusive(names))) {
+      for (String name : names) {
+        grant.set(name, "new");
+        expect("while it is held", null, agent.peek(name).text());
+      }
+      grant.commit();
+    }
+    for (String name : names) {
+      expect("after the commit", "new", agent.peek(name).text());
+      expect("version", agent.read(name).get(name).version(), agent.peek(name).version());
+    }
+  }
+
   void testAGrantIsRenewedAndAWaiterCanGiveUp() throws Exception {
     try (Grant grant = agent.acquire(Locks.shared("long").hold(Duration.ofSeconds(2)))) {
       Locks alone = Locks.exclusive("long");

@@ -1,7 +1,7 @@
 """Works out what proofs say about one call. Nothing else that the agent says counts."""
 
 from . import form as forms
-from .clippings import APPLIED, READ, RELEASED, WRITTEN, Echo, Seen, certified, check_grant, content_hash
+from .clippings import APPLIED, READ, RELEASED, WRITTEN, Echo, Seen, Sight, certified, check_grant, content_hash
 from .cluster import Cluster
 from .encoding import Refusal, counted, hash_of, must, number
 from .form import Form, Writes, commit_tag, encode_changes, tag_of
@@ -20,6 +20,7 @@ class Checked:
         self.form, self.nonce, self._trust = form, nonce, trust
         self.result = Result(DONE, b"", {})  # what an Apply or a commit has written
         self._echoes: list[Echo] = []
+        self._sight: Sight | None = None
         self._grants: dict[int, Seen] = {}  # by the claim's position
         self._ends: dict[int, Seen] = {}
         self._legs: dict[int, list[int]] = {}  # the positions of each shard's claims
@@ -37,6 +38,8 @@ class Checked:
 
     def check(self, then: list[Cluster], proof: bytes) -> int:
         """Returns DONE, UNPROVED or a refusal. DONE means that all is granted, and that an Apply has its result."""
+        if self.form.peek:
+            return self._check_peek(then, proof)
         self._take(then, proof)
         form = self.form
         for at, claim in enumerate(form.claims):
@@ -70,6 +73,8 @@ class Checked:
 
     def granted(self) -> list[Found]:
         """Returns each claim's record as it was granted."""
+        if self._sight:
+            return [Found(self._sight.version, 0, self._sight.value)]
         return [self._found(at) for at in range(len(self.form.claims))]
 
     def left(self) -> dict[bytes, Found]:
@@ -95,8 +100,25 @@ class Checked:
         assert grant.before
         return Found(grant.before.version or UNWRITTEN + grant.before.floor, grant.ticket, grant.value)
 
+    def _check_peek(self, then: list[Cluster], proof: bytes) -> int:
+        """The last sight counts, unless its pin's home may have decided before the call began."""
+        self._echoes, sights, entries = certified(self._trust, then, proof)
+        shard, tag = min(self._legs), hash_of(b"\5", self.nonce, counted(self.form.claims[0].name))[:16]
+        own = not entries and all((sight.header.shard, sight.tag) == (shard, tag) for sight in sights)
+        must(own, "call", "it has an item that the call did not ask for")
+        if sights:
+            last = sights[-1]
+            is_open = self._echo(int.from_bytes(last.home[:2], "big"), hash_of(b"\6", self.nonce, last.home)[:16])
+            is_new = any(s.header.batch < last.header.batch and s.home != last.home for s in sights)
+            if not last.home or is_new or is_open and is_open.answer == _BUSY[0]:
+                self._sight = last
+                return DONE
+        answers = [echo.answer for echo in self._echoes if echo.tag == tag and echo.request[0] == shard]
+        return next((answer for answer in answers if answer in _REFUSALS), UNPROVED)
+
     def _take(self, then: list[Cluster], proof: bytes) -> None:
-        echoes, entries = certified(self._trust, then, proof)
+        echoes, sights, entries = certified(self._trust, then, proof)
+        must(not sights, "call", "it has a sight that the call did not ask for")
         self._echoes += echoes
         if not self._requests:
             self._find_requests()

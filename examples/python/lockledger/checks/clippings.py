@@ -1,4 +1,4 @@
-"""Reads a proof, and checks that each of its echoes and entries is in a certified batch."""
+"""Reads a proof, and checks that each of its echoes, sights and entries is in a certified batch."""
 
 from struct import Struct
 from typing import NamedTuple
@@ -71,10 +71,21 @@ class Echo(NamedTuple):
     tag: bytes
 
 
-def certified(trust: Trust, then: list[Cluster], proof: bytes) -> tuple[list[Echo], list[Seen]]:
+class Sight(NamedTuple):
+    """A certified sight. `home` is the encoded Ref of the request that decides a pin, or empty."""
+
+    header: Header
+    tag: bytes
+    version: int
+    home: bytes
+    value: bytes | None
+
+
+def certified(trust: Trust, then: list[Cluster], proof: bytes) -> tuple[list[Echo], list[Sight], list[Seen]]:
     """Returns all that a proof has, or refuses it."""
     r = Reader(proof)
     echoes: list[Echo] = []
+    sights: list[Sight] = []
     entries: list[Seen] = []
     while not r.done():
         start, opener = r.at, r.take(72)
@@ -86,11 +97,15 @@ def certified(trust: Trust, then: list[Cluster], proof: bytes) -> tuple[list[Ech
         r.take(33 * r.number(4, 32))
         place = Place(r.since(start), read_header(r), read_certificate(r))
         roots = set()
-        for _ in range(r.number(2, _MAX_LEAVES - len(echoes) - len(entries), 1)):
+        for _ in range(r.number(2, _MAX_LEAVES - len(echoes) - len(sights) - len(entries), 1)):
             start = r.at
             if r.peek() == 4:
                 _, op, answer, tag = r.take(1), r.number(8), r.number(1, 25), r.take(16)
                 echoes.append(Echo((place.header.shard, session, op), answer, tag))
+                roots.add(r.climb_wide(hash_of(r.since(start))))
+            elif r.peek() == 5:
+                _, tag, version, home = r.take(9), r.take(16), r.number(8), r.take(50 * r.number(1, 1))
+                sights.append(Sight(place.header, tag, version, home, r.take(r.number(4)) if r.number(1, 1) else None))
                 roots.add(r.climb_wide(hash_of(r.since(start))))
             else:
                 entry, leaf = _read_item(r)
@@ -105,7 +120,7 @@ def certified(trust: Trust, then: list[Cluster], proof: bytes) -> tuple[list[Ech
             part, stamp = hash_of(b"\0", hop, root), hop
         must(part_path.climb(part) == place.header.root, "root", "its part is not in the batch")
         trust.check(then, place.header, place.certificate)
-    return echoes, entries
+    return echoes, sights, entries
 
 
 def content_hash(name: bytes, value: bytes | None) -> bytes:

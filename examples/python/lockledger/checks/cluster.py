@@ -20,6 +20,7 @@ class Header(NamedTuple):
 
     shard: int
     epoch: int
+    batch: int  # its index
     leader: bytes
     body: bytes
     root: bytes
@@ -30,9 +31,9 @@ class Header(NamedTuple):
 def read_header(r: Reader) -> Header:
     """Reads a Header."""
     start = r.at
-    _, shard, epoch, _, leader = r.take(6), r.number(2), r.number(8), r.take(8), r.take(32)
+    _, shard, epoch, batch, leader = r.take(6), r.number(2), r.number(8), r.number(8), r.take(32)
     _, body, root = r.take(32), r.take(32), r.take(32)
-    return Header(shard, epoch, leader, body, root, r.since(start), r.take(64))
+    return Header(shard, epoch, batch, leader, body, root, r.since(start), r.take(64))
 
 
 def read_certificate(r: Reader) -> bytes:

@@ -40,6 +40,7 @@ class Form(NamedTuple):
     memo: bytes
     job: bytes
     turn: bytes = b""  # as it is encoded
+    peek: bool = False
 
 
 def form_of(request: Request) -> Form:
@@ -65,6 +66,8 @@ def form_of(request: Request) -> Form:
     if sum(32 + len(claim.name) for claim in ordered) + sum(map(len, values)) > _MAX_ASKED:
         raise AgentError("resource_exhausted", f"names and values, with 32 bytes a record, may have {_MAX_ASKED} bytes")
     form = form_with(ordered, applies, applies or request.kind == GET, fields.get("no_wait", False))
+    if fields.get("peek"):
+        return form._replace(peek=True)
     return form._replace(turn=request.turn) if request.turn and sum(map(len, values)) < _LONG_VALUES else form
 
 

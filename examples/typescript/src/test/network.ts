@@ -12,7 +12,7 @@ import { before, type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { createServer } from "node:tls";
 import { promisify } from "node:util";
-import { Agent, type AgentError, type Change, type Job, type Outcome } from "../agent.js";
+import { Agent, type AgentError, type BatchJob, type Change, type Outcome } from "../agent.js";
 import { openProfile } from "../checks.js";
 import { kinds } from "../wire.js";
 import { type Filter, relay, unchanged } from "./relay.js";
@@ -142,7 +142,7 @@ test("a batch keeps its order, and a large job is whole", limit, async (t) => {
     const jobs = Array.from({ length: 100 }, (_, n) => ({ once: account(n), changes: pay(n) }));
     jobs[9]?.changes.push({ name: account(-1), text: "x".repeat(600) });
     await by.apply([{ name: account(0), add: 5n }]);
-    await assert.rejects(by.batch([...jobs, { changes: pay(0) } as Job]), { code: "invalid_argument" });
+    await assert.rejects(by.batch([...jobs, { changes: pay(0) } as BatchJob]), { code: "invalid_argument" });
     const reused = { once: account(0), changes: pay(7) };
     const stopped = await by.batch([...jobs.slice(0, 50), reused, ...jobs.slice(50)]).catch((error) => error);
     const words = (all: Outcome[]) => all.map(({ error }) => error?.reason || error?.code || "done");
@@ -153,6 +153,20 @@ test("a batch keeps its order, and a large job is whole", limit, async (t) => {
     const all = Array.from({ length: 2000 }, (_, n) => account(1000 + n));
     await by.update({ exclusive: all }, (grant) => void all.map((name) => grant.set(name, "1")));
     assert.equal((await by.apply(all.map((name) => ({ name, add: 1n })))).get(account(2999)), "2");
+  }
+});
+
+test("a peek waits for no holder", limit, async (t) => {
+  const names = Array.from({ length: 8 }, (_, n) => `peek/${n}`);
+  for (const by of [agent, through(t, await enrolled(), await serve(t))]) {
+    await agent.apply(names.map((name) => ({ name, text: "old" })));
+    const [before, held] = [await by.read(names), await agent.acquire({ exclusive: names })];
+    assert.deepEqual(await Promise.all(names.map((name) => by.peek(name))), before);
+    for (const name of names) held.set(name, "new");
+    await held.commit();
+    assert.deepEqual(await Promise.all(names.map((name) => by.peek(name))), await by.read(names));
+    assert.equal((await by.peek("peek/none")).text, undefined);
+    await assert.rejects(by.call("Get", { names, text: true, peek: true }), { code: "invalid_argument" });
   }
 });
 

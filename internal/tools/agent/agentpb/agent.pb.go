@@ -417,7 +417,9 @@ type GetRequest struct {
 	Text  bool     `protobuf:"varint,2,opt,name=text,proto3" json:"text,omitempty"`
 	Proof bool     `protobuf:"varint,3,opt,name=proof,proto3" json:"proof,omitempty"`
 	// As in AcquireRequest.
-	Label         string `protobuf:"bytes,4,opt,name=label,proto3" json:"label,omitempty"`
+	Label string `protobuf:"bytes,4,opt,name=label,proto3" json:"label,omitempty"`
+	// Read the last committed value of one name, and wait for no holder. There is then no token and no proof.
+	Peek          bool `protobuf:"varint,5,opt,name=peek,proto3" json:"peek,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -478,6 +480,13 @@ func (x *GetRequest) GetLabel() string {
 		return x.Label
 	}
 	return ""
+}
+
+func (x *GetRequest) GetPeek() bool {
+	if x != nil {
+		return x.Peek
+	}
+	return false
 }
 
 type GetResponse struct {
@@ -2610,13 +2619,14 @@ const file_lockledger_v1_agent_proto_rawDesc = "" +
 	"\x04text\x18\x02 \x01(\tH\x00R\x04text\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05token\x18\x04 \x01(\x04R\x05tokenB\a\n" +
-	"\x05value\"b\n" +
+	"\x05value\"v\n" +
 	"\n" +
 	"GetRequest\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\bR\x04text\x12\x14\n" +
 	"\x05proof\x18\x03 \x01(\bR\x05proof\x12\x14\n" +
-	"\x05label\x18\x04 \x01(\tR\x05label\"\xc8\x01\n" +
+	"\x05label\x18\x04 \x01(\tR\x05label\x12\x12\n" +
+	"\x04peek\x18\x05 \x01(\bR\x04peek\"\xc8\x01\n" +
 	"\vGetResponse\x12A\n" +
 	"\arecords\x18\x01 \x03(\v2'.lockledger.v1.GetResponse.RecordsEntryR\arecords\x12\x19\n" +
 	"\x05proof\x18\x02 \x01(\fH\x00R\x05proof\x88\x01\x01\x1aQ\n" +

@@ -1,0 +1,52 @@
+package ledger
+
+import (
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/lock"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// This file answers the two verbs of a peek. Neither changes a record or a request.
+
+// sight shows a record's value, if a Get of it would be let in and whatever its queue is.
+func (l *Ledger) sight(s *session, op *wire.Op) wire.Answer {
+	asked, hashes := &wire.Op{Verb: wire.Peek, Claims: []wire.Claim{{Mode: lock.Shared, Name: op.Name}}}, []hashed{l.hash(op.Name)}
+	if wire.IsOnce(op.Name) {
+		return wire.Nonsense
+	} else if wire.Outside(s.rights, asked.Claims) != nil {
+		return l.trespass(s, asked)
+	}
+	l.lookUp(asked, hashes)
+	if refusal := l.refusal(s, asked, hashes); refusal != 0 {
+		return refusal
+	}
+	found := l.peek(op.Name, hashes[0])
+	l.touch(s).Sight(&wire.Sight{
+		Op: op.Number, Tag: op.Tag(), Version: found.Shown(), Home: l.homeOf(l.table.find(op.Name, hashes[0])), HasValue: found.HasValue, Value: found.Value,
+	})
+	return 0
+}
+
+// homeOf returns the request in another shard that may already have decided to write a record, or nil.
+func (l *Ledger) homeOf(r *record) *wire.Ref {
+	if r == nil || r.queue == 0 || l.isLone(r) {
+		return nil
+	}
+	if c := l.queues[r.queue].Oldest(); c.Mode == lock.Exclusive && c.Owner.request.pinned() {
+		return &c.Owner.request.cross.home
+	}
+	return nil
+}
+
+// isOpen says whether a request may still decide. One that has decided is no longer open.
+func (l *Ledger) isOpen(s *session, home wire.Ref) wire.Answer {
+	switch owner := l.sessions[home.Session]; {
+	case home.Shard != l.shard:
+		return wire.Nonsense
+	case !l.may(s, cluster.Reader):
+		return wire.Denied
+	case owner != nil && (owner.requests.lone.Get(home.Op) != nil || owner.requests.firm.Get(home.Op) != nil):
+		return wire.Busy
+	}
+	return wire.NotOpen
+}

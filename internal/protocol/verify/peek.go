@@ -1,0 +1,44 @@
+package verify
+
+import (
+	"slices"
+
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// checkPeek is Check for a Peek. The proof's last sight counts, unless its pin's home may have decided before the call began.
+func (c *Call) checkPeek(t *Trust, proof []byte) (wire.Answer, error) {
+	sights, err := c.leaves(t, proof)
+	if err != nil {
+		return Unproved, err
+	}
+	shard, tag := t.Now[0].ShardOf(c.Name), c.Tag()
+	for _, s := range sights {
+		if s.Answer != wire.Sighted || s.Place.Header.Shard != shard || s.Sight().Tag != tag {
+			return Unproved, ErrNotThisCall
+		}
+	}
+	if len(sights) > 0 {
+		if last := sights[len(sights)-1]; c.stands(last, sights) {
+			c.Sight = last.Sight()
+			return wire.Done, nil
+		}
+	}
+	for _, e := range c.echoes {
+		if e.tag == tag && e.request.Shard == shard && slices.Contains(refusals, e.answer) {
+			return e.answer, nil
+		}
+	}
+	return Unproved, nil
+}
+
+func (c *Call) stands(s Seen, all []Seen) bool {
+	sight := s.Sight()
+	if sight.Home == nil {
+		return true
+	}
+	e := c.echoOf(sight.Home.Shard, &wire.Op{Verb: wire.IsOpen, Nonce: c.Nonce, Across: &wire.Across{Home: *sight.Home}})
+	return e != nil && e.answer == wire.Busy || slices.ContainsFunc(all, func(earlier Seen) bool {
+		return earlier.Place.Header.Index < s.Place.Header.Index && sight.Outlasts(new(earlier.Sight()))
+	})
+}

@@ -1,0 +1,60 @@
+package wire
+
+import (
+	"github.com/lockledger/lockledger/internal/base/codec"
+	"github.com/lockledger/lockledger/internal/base/sig"
+)
+
+// A peek reads a record's last committed value and draws no ticket, so it is in no record's chain. See journal/peek.md.
+
+// Sight is the item that answers a Peek.
+type Sight struct {
+	Op      uint64
+	Tag     Tag    // of the Peek, whose nonce may be zero
+	Version uint64 // as callers see it
+	// Home is set if a pin holds the record exclusively. The value is then out of date if that request has decided.
+	Home     *Ref
+	HasValue bool
+	Value    []byte
+}
+
+// Code implements codec.Format.
+func (s *Sight) Code(c *codec.Coder) {
+	c.Tag(tagSight)
+	codec.U64(c, &s.Op)
+	c.Fixed(s.Tag[:])
+	codec.U64(c, &s.Version)
+	codec.Optional(c, &s.Home, (*Ref).Code)
+	if c.Bool(&s.HasValue); s.HasValue {
+		c.Bytes(&s.Value)
+	}
+}
+
+// Outlasts reports whether a sight has no pin that an earlier one had. It then stands, if both came after the call began.
+func (s *Sight) Outlasts(earlier *Sight) bool {
+	return s.Home == nil || earlier.Home == nil || *s.Home != *earlier.Home
+}
+
+// sizeOfSight is at least one, even if the sight is malformed.
+func sizeOfSight(b []byte) int {
+	c := codec.Reader(b)
+	new(Sight).Code(&c)
+	return max(len(b)-len(c.Rest()), 1)
+}
+
+// Sighted is the Answer of an Item that is a sight. No outcome has it.
+const Sighted Answer = 0x81
+
+// Sight returns the sight that a Sighted item is. Its value lies in the item's part.
+func (it *Item) Sight() (s Sight) {
+	c := codec.Reader(it.Value)
+	s.Code(&c)
+	return s
+}
+
+// Sight adds a sight.
+func (w *PartWriter) Sight(s *Sight) {
+	encoded := codec.Append(make([]byte, 0, 96+len(s.Value)), s)
+	copy(w.extend(len(encoded)), encoded)
+	w.leaves = append(w.leaves, sig.Sum(encoded))
+}
