@@ -26,12 +26,14 @@ The client's window starts at 256 jobs, doubles each round up to 4,096, and shri
 
 ## Measured
 
-`BenchmarkBatch`, with the cluster and the client on four shared cores. Each payment spends what the one before it has brought.
+`BenchmarkBatch`, six runs on a quiet machine of 32 cores. Each payment spends what the one before it has brought.
 
 | | Direct | Gateway | Agent | Target |
 |---|---|---|---|---|
-| 10,000 jobs in one shard | 0.23 s | 0.24 s | 0.41 s | 1 s |
-| 200 jobs over four shards | 0.78 s | 0.91 s | 1.23 s | none |
+| 10,000 jobs in one shard | 0.17 to 0.23 s | 0.17 to 0.22 s | 0.31 to 0.43 s | 1 s |
+| 200 jobs over four shards | 1.1 to 1.2 s | 1.4 to 1.5 s | 1.9 to 2.0 s | |
+
+So 10,000 jobs over four shards would take about a minute. Netting them in chunks took 1.1 s in a trial, but loses what is listed above.
 
 ## What is left
 

@@ -28,13 +28,18 @@ The format had room: counts and positions have 15 bits. The limit is a rule, so 
 
 A job of 10,000 legs with an id. `BenchmarkNetting` has another client read all the while, and takes its longest call during each job.
 
-| four cores of a busy machine, five jobs each | the job | the other client's wait: median, worst |
-|---|---|---|
-| `Apply`, one shard | 80 ms | 38, 43 ms |
-| `Apply`, four shards | 109 ms | 40, 88 ms |
-| `Update`, one shard | 96 ms | 28, 29 ms |
-| `Apply` through a gateway | 79 ms | 27, 35 ms |
-| `Apply` through an agent | 206 ms | 26, 52 ms |
+These are the ranges of six runs of five jobs each, on a quiet machine of 32 cores. The target for the wait is 30 ms.
+
+| | the job | the other client's wait: median | worst |
+|---|---|---|---|
+| `Apply`, one shard | 65 to 72 ms | 19 to 37 ms | 58 ms |
+| `Apply`, four shards | 64 to 71 ms | 9 to 12 ms | 16 ms |
+| `Update`, one shard | 83 to 95 ms | 12 to 19 ms | 28 ms |
+| `Apply` through a gateway, one shard | 65 to 73 ms | 13 to 18 ms | 29 ms |
+| `Apply` through an agent, one shard | 205 to 217 ms | 14 to 16 ms | 30 ms |
+| `Apply` through an agent, four shards | 357 to 583 ms | 12 to 15 ms | 67 ms |
+
+The first row misses the target at worst in every run. It is the first of each run, on a new cluster, and the cause has not been looked for.
 
 Through an agent on the network, with every check, on four cores of a busy machine that the cluster shared:
 

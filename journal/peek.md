@@ -26,7 +26,7 @@ A sight has the tag of its peek, with any nonce. A worker behind an agent checks
 
 ## Measured
 
-`BenchmarkPeek`, on four shared cores. A `Get` of a free record takes 2.3 ms. A peek at one that is held takes 2.2 ms, and 4.2 ms if it is a pin.
+`BenchmarkPeek`, six runs on a quiet machine of 32 cores. A `Get` of a free record takes 2.2 to 3.0 ms. A peek at one that is held takes 2.1 to 2.9 ms, and 4.1 to 5.3 ms if it is a pin.
 
 With the question to the home left out, `TestAPeekIsNeverOutOfDate` fails.
 
