@@ -18,10 +18,10 @@ import (
 
 var feedWorkload = flag.String("feed-workload", "../workloads/harborline.json", "for BenchmarkFeed")
 
-// BenchmarkFeed runs a workload on a new cluster with no reader, with one of all records, and with one that has
-// stopped. For each phase it gives a transfer's p99, and how long after it was sent a probe's write reached the reader.
+// BenchmarkFeed runs a workload on a new cluster with no reader, with one of all records, with one that has
+// stopped, and with 25,000 watched names on 100 clients. For each phase it gives a transfer's p99, and how long after it was sent a probe's write reached the reader.
 func BenchmarkFeed(b *testing.B) {
-	for _, reader := range []string{"none", "following", "stopped"} {
+	for _, reader := range []string{"none", "following", "stopped", "watching"} {
 		b.Run(reader, func(b *testing.B) {
 			c, err := up(b.TempDir(), "--archive-size", "0")
 			if err != nil {
@@ -37,7 +37,9 @@ func BenchmarkFeed(b *testing.B) {
 			var beside sync.WaitGroup
 			var got followed
 			beside.Go(func() { writeProbes(ctx, client) })
-			if reader != "none" {
+			if reader == "watching" {
+				got.watch(ctx, b, c.profile(), &beside)
+			} else if reader != "none" {
 				beside.Go(func() { got.follow(ctx, b, client, reader == "stopped") })
 			}
 			out, err := exec.CommandContext(ctx, binary, "bench", "--json", "--workload", *feedWorkload, "--profile", c.profile()).Output()
@@ -60,6 +62,7 @@ func writeProbes(ctx context.Context, client *lockledger.Client) {
 
 // followed is what a reader has got.
 type followed struct {
+	mu        sync.Mutex // for watchers
 	transfers int64
 	began     time.Time                   // when the first came
 	lags      map[time.Time]time.Duration // by when the probe was sent
@@ -85,11 +88,49 @@ func (f *followed) follow(ctx context.Context, b *testing.B, client *lockledger.
 	}
 }
 
+// watch has each client watch the probe and 250 of the workload's records, which are spread from the hottest to the coldest.
+func (f *followed) watch(ctx context.Context, b *testing.B, profile string, beside *sync.WaitGroup) {
+	const clients, each = 100, 250
+	f.lags = map[time.Time]time.Duration{}
+	for n := range clients {
+		client, err := lockledger.Open(ctx, profile)
+		if err != nil {
+			b.Fatal(err)
+		}
+		context.AfterFunc(ctx, func() { client.Close() })
+		for i := range each + 1 {
+			name := fmt.Sprint("bench/", (i*clients+n)*100)
+			if i == each {
+				name = "probe"
+			}
+			beside.Go(func() {
+				for w, err := range client.Watch(ctx, name) {
+					if err != nil && ctx.Err() == nil {
+						b.Error(err)
+					}
+					f.note(w)
+				}
+			})
+		}
+	}
+}
+
+func (f *followed) note(w lockledger.Write) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if sent, err := strconv.ParseInt(string(w.New), 10, 64); w.Name == "probe" && err == nil {
+		f.lags[time.Unix(0, sent)] = time.Since(time.Unix(0, sent)) // that of the last client to get it
+	} else if w.Old != nil && f.began.IsZero() {
+		f.began = time.Now()
+	}
+}
+
 func (f *followed) report(b *testing.B, report *bench.Report, followedAll bool) {
 	b.ReportMetric(0, "ns/op")
 	from, missing := f.began, -f.transfers
 	for n, phase := range report.Phases {
 		b.ReportMetric(phase.Transfers.ToAck.P99, fmt.Sprintf("%d-p99-ms", n+1))
+		b.ReportMetric(phase.Achieved, fmt.Sprintf("%d-grants/s", n+1))
 		to := from.Add(time.Duration(report.Workload.Phases[n].Seconds * float64(time.Second)))
 		var lags []float64
 		for sent, lag := range f.lags {

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -81,8 +80,11 @@ func (p localPast) File() *cluster.File { return p.Archive.File() }
 
 func (p localPast) Statement(ctx context.Context, q books.Question, each func(*books.Line) error) (*books.Reach, error) {
 	defer showBar("replaying the log", p.Progress)()
-	if now := time.Now().UnixNano(); p.Member == nil {
-		p.Archive.Await(ctx, instantOf(min(cmp.Or(q.To, now), now)))
+	if until := time.Now().UnixNano(); p.Member == nil {
+		if q.To != 0 && q.To < until-int64(time.Minute) { // a transfer from just before the end may be written well after it
+			until = q.To + int64(time.Minute)
+		}
+		p.Archive.Await(ctx, instantOf(until))
 	}
 	reach, err := p.Reader.Statement(ctx, q, each)
 	if err == nil {

@@ -126,7 +126,7 @@ func (c *statementCommand) sayReach(reach *books.Reach, lines int, asked time.Ti
 		}
 	}
 	if end := c.To.Time; !end.IsZero() && end.Before(asked) && instantOf(reach.Time).Before(end) && !reach.Current {
-		missing = append(missing, "after "+instantOf(reach.Time).Format(millisLayout)+" UTC")
+		missing = append(missing, "after "+instantOf(reach.Time).Format(millisLayout)+" UTC, or none yet in which a transfer that was then under way ends")
 	}
 	if len(missing) > 0 {
 		return fmt.Errorf("writes may be missing, since there is no log %s; give a period without that", strings.Join(missing, ", or "))

@@ -76,7 +76,7 @@ func KeepsToPrefixes(m wire.Message) bool {
 		return true
 	case *wire.Query:
 		switch m.Topic {
-		case "locks", "session", "find", "lock", wire.NamesTopic, wire.PinsTopic, wire.DecidedTopic, feed.FrozenTopic:
+		case "locks", "session", "find", "lock", wire.NamesTopic, wire.PinsTopic, wire.DecidedTopic, feed.FrozenTopic, feed.WatchTopic:
 			return true
 		case "status", "coordinators", "members", feed.StoodTopic, KeysTopic, core.CallersTopic, core.ProgramsTopic:
 			return true

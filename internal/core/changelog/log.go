@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/protocol/feed"
 )
@@ -73,11 +74,14 @@ type Log struct {
 	marked  bool // the disk has a synced page, by which a start knows that there is a reader
 	saving  bool
 	failing bool
+
+	watchers watchers
 }
 
 // New returns the Log of one of so many shards. PerPage is the usual size of a page. It blocks.
 func New(store core.ChangeStore, shards, perPage, maxUnsaved int) *Log {
 	g := &Log{store: store, perPage: perPage, maxUnsaved: maxUnsaved, inMemory: inMemory / core.ChangesPerPage * perPage / shards}
+	g.watchers = watchers{lists: map[listID]*list{}, byName: map[string][]*list{}, byKey: map[sig.PublicKey]int{}, room: maxUnsaved}
 	if store.ChangesSaved() > 0 {
 		g.marked, g.wanted = true, core.ChangesKept
 	}
@@ -88,11 +92,13 @@ func New(store core.ChangeStore, shards, perPage, maxUnsaved int) *Log {
 func (g *Log) Begin(b *feed.Batch) {
 	g.certified, g.open = b.Mark, feed.Open{}
 	g.open.FollowBatch(b)
+	g.watchers.dropAll() // batches may have been skipped
 	g.turnPage()
 }
 
 // Add implements ledger.Recorder.
 func (g *Log) Add(d *feed.Draft) {
+	g.watchers.note(d)
 	long := d.Size() > pagesPerSection*g.perPage
 	if long {
 		g.addSections(d)

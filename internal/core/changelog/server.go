@@ -117,6 +117,7 @@ func (s *Server) answer(lack wire.PageLack) *wire.Changes {
 
 // Step answers the readers whose batches have come, and those who have waited long enough.
 func (s *Server) Step() {
+	s.stepWatchers()
 	if !s.working && s.long != nil && s.view.Now() >= s.long.until {
 		s.long = nil
 	}

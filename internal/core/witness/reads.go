@@ -88,6 +88,10 @@ func (w *Witness) answer(to core.Peer, q *wire.Query) {
 		w.env.Send(to, listing.Response(names))
 	case q.Topic == feed.StoodTopic:
 		w.answerStood(to, q)
+	case q.Topic == feed.WatchTopic && w.Loading(): // its ledger may lack the revocation of this key
+		w.env.Send(to, &wire.Response{Problem: core.NotServing + "it is replaying its log"})
+	case q.Topic == feed.WatchTopic:
+		w.changes.Watch(to, q.Argument)
 	case q.Topic == service.Topic:
 		w.answerService(to, q)
 	case q.Topic == "evidence":
