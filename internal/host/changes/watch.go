@@ -106,7 +106,7 @@ func (w *Watcher) Close() {
 func (w *Watcher) Next(ctx context.Context) (*feed.Write, error) {
 	for ctx.Err() == nil {
 		write, reread, err := w.take()
-		if _, patient := ctx.Deadline(); write != nil || reread || err != nil && !(patient && errors.Is(err, session.ErrUnavailable)) {
+		if _, patient := ctx.Deadline(); write != nil || reread || err != nil && (!patient || !errors.Is(err, session.ErrUnavailable)) {
 			return write, err
 		}
 		select {

@@ -7,7 +7,7 @@ import (
 
 // A client gives one witness of each shard a list of names, and the witness keeps their writes until the client asks.
 
-// WatchTopic's argument is a Watch, and its answer is Watched.
+// WatchTopic is that question. Its argument is a Watch, and its answer is Watched.
 const WatchTopic = "watch"
 
 // MaxEdits keeps a Watch under a millisecond of a witness's turn.
