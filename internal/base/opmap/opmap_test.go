@@ -37,3 +37,20 @@ func TestAgreesWithAMap(t *testing.T) {
 		t.Fatalf("holds %d requests, want %d in order", m.Len(), len(want))
 	}
 }
+
+func TestRoomOutlastsAShortLullAndNotALongOne(t *testing.T) {
+	var m opmap.Map[uint64]
+	for op := range uint64(100) {
+		m.Put(op, &op)
+	}
+	for op := range uint64(100) {
+		m.Delete(op)
+	}
+	trims := 0
+	for ; m.Large() && trims < 100; trims++ {
+		m.Trim()
+	}
+	if trims < 8 || trims > 32 {
+		t.Errorf("the room went after %d trims", trims)
+	}
+}
