@@ -325,7 +325,10 @@ func (m *reference) evictClient(id wire.SessionID, client wire.Identity) wire.An
 		return wire.Denied
 	}
 	for _, other := range slices.SortedFunc(maps.Keys(m.sessions), wire.SessionID.Compare) {
-		if s := m.sessions[other]; s.key == client.Key && s.start.Signer == client.Signer && !m.evicted[client] && !m.revoked[s.key] {
+		s := m.sessions[other]
+		standsAlone := m.rules >= 4 && s.last.Number == 1 && s.last.Cosignature == nil // its signer has signed nothing
+		named := s.start.Signer == client.Signer || standsAlone && client.Signer == sig.PublicKey(sig.Sum(other[:]))
+		if s.key == client.Key && named && !m.evicted[client] && !m.revoked[s.key] {
 			m.evict(other)
 		}
 	}
