@@ -18,13 +18,13 @@ MODES: dict[str, dict[Fault, dict[str, float]]] = {
         kill: {"witness": 3, "leader": 4, "coordinator": 1, "coordinators": 1, "majority": 1, "minority+leader": 2}
         | {"client": 2, "reader": 1, "keeper": 3, "gateway": 2, "gateways": 0.5, "gateway+leader": 1}
         | {"agent": 3, "agents": 1, "agent+leader": 1},
-        term: {"witness": 1, "leader": 1, "gateway": 1, "agent": 2},
+        term: {"witness": 2, "majority": 1, "leader": 1, "gateway": 1, "agent": 2},
         pause: {"witness": 2, "leader": 3, "majority": 1, "client": 3, "reader": 1}
         | {"gateway": 2, "gateways": 0.5, "agent": 3, "agents": 0.5},
         reboot: {"witness": 2, "majority": 0.5, "witnesses+coordinators": 0.4},
         power: {"witness": 1, "leader": 1, "agent": 1},
         headless: {"coordinators": 1},
-        stumble: {"anyone": 1},
+        stumble: {"anyone": 1, "witness": 1},
         copy: {"witness": 2, "coordinator": 0.5},
         disk: {"witness": 2, "coordinator": 0.5},
         empty: {"witness": 1.5, "coordinator": 0.5},

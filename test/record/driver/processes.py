@@ -88,8 +88,9 @@ def vouch(c: Cluster, names: list[str]) -> None:
 
 
 def stumble(c: Cluster, names: list[str]) -> None:
+    signals = [signal.SIGKILL, signal.SIGTERM] if names[0] in c.nodes else [signal.SIGKILL]
     for _ in range(c.random.randint(2, 4)):
-        c.stop(names[0])
+        c.stop(names[0], by=c.random.choice(signals))
         c.start(names[0])
         time.sleep(c.random.uniform(0, 0.5))
 
