@@ -4,9 +4,12 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"math/rand/v2"
 	"os/exec"
 	"strings"
 	"time"
+
+	ll "github.com/lockledger/lockledger"
 )
 
 // books asks an archive for statements and jobs. Each answer is also saved with its proofs, for `lockledger verify`.
@@ -21,6 +24,7 @@ type written struct {
 	Old, New        *string
 	Version         uint64
 	Latest          string
+	Partial         bool
 }
 
 func (w *written) key() Key {
@@ -61,7 +65,7 @@ func (b books) statement(ctx context.Context, name string, from int64, export *O
 			o.Call, o.Parent = 1, ""
 		}
 		given++
-		emit(&Op{ID: b.id(), Client: o.ID, Kind: "commit", Call: now(), Got: now(), Nth: given, Names: strings.Fields(w.Once), Msg: w.Key, Keys: []Key{w.key()}})
+		emit(&Op{ID: b.id(), Client: o.ID, Kind: "commit", Call: now(), Got: now(), Nth: given, Names: strings.Fields(w.Once), Partial: w.Partial, Msg: w.Key, Keys: []Key{w.key()}})
 	}
 	emit(o)
 	emit(&Op{ID: b.id(), Client: o.ID, Kind: "upto", Call: export.Call, Got: export.Got, Nth: given})
@@ -72,6 +76,7 @@ func (b books) job(ctx context.Context, delivery *Op) {
 	o := &Op{ID: b.id(), Kind: "ending", Once: delivery.Once, Date: delivery.Date, Call: now()}
 	printed, err := b.ask(ctx, o, "job", o.Once)
 	var job struct {
+		Partial     bool
 		Ending, Key string
 		Writes      []written
 	}
@@ -79,7 +84,7 @@ func (b books) job(ctx context.Context, delivery *Op) {
 		insist(json.Unmarshal(printed, &job))
 	}
 	o.Got, o.Ending = now(), job.Ending
-	if emit(o); len(job.Writes) > 0 {
+	if emit(o); len(job.Writes) > 0 && !job.Partial {
 		s := &Op{ID: b.id(), Kind: "stream", How: "job", Call: 1}
 		s.Client = s.ID
 		commit := &Op{ID: b.id(), Client: s.ID, Kind: "commit", Call: now(), Got: now(), Nth: 1, Names: []string{o.Once}, Msg: job.Key}
@@ -89,4 +94,25 @@ func (b books) job(ctx context.Context, delivery *Op) {
 		emit(s)
 		emit(commit)
 	}
+}
+
+// served writes down a statement that the archive's keeper gives, from some seconds ago up to the present.
+func (l *loader) served(ctx context.Context, c *ll.Client, name string) {
+	from := now() - rand.Int64N(5*sec)
+	o := &Op{ID: l.id(), Kind: "stream", How: "served", Prefix: name, Call: 1, Got: from}
+	o.Client = o.ID
+	emit(o)
+	asked, given := now(), 0
+	for line, err := range c.Statement(ctx, name, timeOfDay(from), time.Time{}) {
+		if err != nil {
+			if !oneOf(class(err), "unavailable gap ctx") {
+				emit(&Op{ID: l.id(), Client: o.ID, Kind: "broke", Call: asked, Got: now(), Err: class(err), Msg: err.Error()})
+			}
+			return
+		}
+		given++
+		write := Key{Name: name, Ver: line.Version, Val: show(line.New), Old: show(line.Old)}
+		emit(&Op{ID: l.id(), Client: o.ID, Kind: "commit", Call: now(), Got: now(), Nth: given, Names: line.IDs, Partial: line.Partial, Msg: line.Key, Keys: []Key{write}})
+	}
+	emit(&Op{ID: l.id(), Client: o.ID, Kind: "upto", Call: asked, Got: now(), Nth: given})
 }

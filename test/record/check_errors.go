@@ -158,7 +158,7 @@ func (c *checker) mayBeDenied(o *Op, at int64) bool {
 
 // mayBeRefused reports whether a client may have taken itself for overloaded, and ended a call before its deadline.
 func (c *checker) mayBeRefused(s step) bool {
-	if s.deadline == 0 || s.isEnd || !strings.Contains(s.Msg, "too many calls wait") {
+	if s.deadline == 0 || s.isEnd && (s.call != "commit" || s.Once != "") || !strings.Contains(s.Msg, "too many calls wait") {
 		return false
 	}
 	c.note("refused in an overload", "%v", s)

@@ -164,7 +164,8 @@ func sent(o, commit *Op) bool {
 	for _, k := range o.Keys {
 		asked[k.Name] = k
 	}
-	return strings.Join(commit.Names, " ") == o.Once && !slices.ContainsFunc(commit.Keys, func(w Key) bool {
+	hasID := strings.Join(commit.Names, " ") == o.Once || commit.Partial && commit.Names == nil
+	return hasID && !slices.ContainsFunc(commit.Keys, func(w Key) bool {
 		k := asked[w.Name]
 		old, _ := number(w.Old)
 		sum, isNumber := number(w.Val)

@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"flag"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -151,13 +152,15 @@ func follow(args []string) {
 	f.StringVar(&l.name, "name", "", "this process's, in the record")
 	file, bin := f.String("file", "", "the record, which all its lives share"), f.String("bin", "", "the program, for exports")
 	profile, prefix := f.String("profile", "", "its credential"), f.String("prefix", "", "of the long stream")
+	book := f.String("books", "", "the address of an archive to ask for statements")
+	f.Int64Var(&epoch, "epoch", 0, "the time of day, in ns, at which the monotonic clock was zero")
 	insist(f.Parse(args))
 	running, _ := signal.NotifyContext(context.Background(), syscall.SIGUSR1)
 	recordTo(*file)
-	c, err := ll.Open(context.Background(), *profile)
+	c, err := ll.Open(context.Background(), *profile, ll.WithBooks(*book))
 	for err != nil {
 		time.Sleep(100 * time.Millisecond)
-		c, err = ll.Open(context.Background(), *profile)
+		c, err = ll.Open(context.Background(), *profile, ll.WithBooks(*book))
 	}
 	var wg sync.WaitGroup
 	wg.Go(func() {
@@ -174,6 +177,13 @@ func follow(args []string) {
 			}
 		}
 	})
+	for n := 0; n < 3 && *book != ""; n++ {
+		wg.Go(func() {
+			for ; running.Err() == nil; time.Sleep(rand.N(100 * time.Millisecond)) {
+				l.served(running, c, fmt.Sprintf("a/0/{t%d}", rand.IntN(10))) // the busiest accounts
+			}
+		})
+	}
 	s := l.resumed(c, *file)
 	for running.Err() == nil {
 		if s == nil {

@@ -92,6 +92,7 @@ type Op struct {
 	Proof       int      `json:",omitempty"` // its size
 	Early       bool     `json:",omitempty"` // an Update whose first run may be on the leader's word
 	Wrapped     bool     `json:",omitempty"` // a call of a package that tries again by itself
+	Partial     bool     `json:",omitempty"` // a line of a statement that may lack its id
 
 	out    int // outcome, by the checker
 	node   int32

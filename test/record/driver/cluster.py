@@ -165,13 +165,24 @@ class Cluster:
 
     def _command(self, name: str) -> list[str]:
         if name in self.keepers:
-            return [self.program, "archive", "--profile", name, "--dir", "archive", "--book"]
+            return [
+                self.program,
+                "archive",
+                "--profile",
+                name,
+                "--dir",
+                "archive",
+                "--book",
+                "--listen",
+                "0.0.0.0:7420",
+            ]
         role = dict(w="witness", c="coordinator", g="gateway", a="agent", k="client", f="reader")[name[0]]
         if role == "client":
             return self._client_command(name)
         if role == "reader":
             prefix = ["", "r/", "a/"][self.readers.index(name) % 3]
             flags = f"-dir=. -name={self.name[name]} -file={name}.rec -profile={name} -prefix={prefix}"
+            flags += f" -epoch={self.epoch} -books={self._addresses(self.keepers, 7420)}"
             return [self.recorder, "follow", "-bin", self.program, *flags.split()]
         if role == "agent":
             port = 7431 if "lies" in self.options.extra else 7430  # a liar then has the usual one
