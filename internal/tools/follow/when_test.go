@@ -162,7 +162,7 @@ func (w *weather) dates(slack int64) (wrong, needless int) {
 		widest := certified - lastSent + slices.Max(offs) - slices.Min(offs) + near
 		narrow := near
 		if w.drifts { // the log shows a clock to be slow only if it is behind the last certificate by more than near
-			narrow += certified - lastSent
+			narrow += min(certified-lastSent, near/2)
 		}
 		lastSent = sent[len(sent)-1]
 		for j, when := range dates {
