@@ -39,3 +39,9 @@ No run had a wrong answer, and the books balanced in each. With 100,000 workers,
 
 **A hop costs a hot record its capacity.** The hottest account is held about 45 times a second at the peak, by a writer or a group of readers. It passes on once in a round and a trip to the worker and back.
 With rounds of 14 ms that is near its limit, and the hop takes it over: see the first part's p99. So keep agents as near to their workers as can be.
+
+## A second cluster
+
+We borrowed new machines 25 minutes later, in the hope of quiet hosts. They took up to 4.6 cores, and 2.6 from the leader, so we gave them back after one run.
+One part missed its start. The other seven got all of their peak, with a p99 of 168 to 2,130 ms, and 18,000 to 30,000 each in the burst. One agent did only a third of the others' work, and we did not find why.
+**The targets on separate machines are still to be judged on quiet ones.**

@@ -60,13 +60,14 @@ async def work(prefix: str, options: argparse.Namespace) -> Tally:
 
     async def task() -> None:
         while time.monotonic() < began + options.seconds:
-            name = pick()
             if random.random() >= 0.1:
-                async with await agent.acquire({"shared": [name]}) as grant:
-                    int(grant.text(name) or "")
-                tally.grants += 1
-            elif (payee := pick()) != name:
-                await transfer(name, payee)
+                names = list({pick() for _ in range(options.per_read)})
+                async with await agent.acquire({"shared": names}) as grant:
+                    for name in names:
+                        int(grant.text(name) or "")
+                tally.grants += len(names)
+            elif (payer := pick()) != (payee := pick()):
+                await transfer(payer, payee)
 
     began, processor = time.monotonic(), time.process_time()
     await asyncio.gather(*(task() for _ in range(options.tasks)))
@@ -83,10 +84,11 @@ def main() -> None:
     parser.add_argument("--processes", type=int, default=8, help="worker processes")
     parser.add_argument("--tasks", type=int, default=300, help="jobs under way in each")
     parser.add_argument("--records", type=int, default=1_000_000, help="accounts, which it leaves behind")
+    parser.add_argument("--per-read", type=int, default=1, help="accounts that a read locks in its one call")
     parser.add_argument("--seconds", type=float, default=10, help="how long it starts new jobs")
     options, prefix = parser.parse_args(), f"bench/{uuid.uuid4().hex[:8]}/"
-    if min(options.processes, options.tasks, options.records - 1, options.seconds) <= 0:
-        parser.error("it needs a process, a task, two records and some time")
+    if min(options.processes, options.tasks, options.per_read, options.records - 1, options.seconds) <= 0:
+        parser.error("it needs a process, a task, a read, two records and some time")
     with multiprocessing.Pool(options.processes) as pool:
         pool.starmap(load, [(prefix, n, min(n + BATCH, options.records)) for n in range(0, options.records, BATCH)])
         tallies = pool.starmap(run, [(prefix, options)] * options.processes, chunksize=1)

@@ -12,12 +12,18 @@ import { Agent } from "./agent.js";
 const [valueSize, batch, skew] = [128, 256, 0.6];
 const option = (value: number) => ({ type: "string", default: String(value) }) as const;
 const { values } = parseArgs({
-  options: { processes: option(6), tasks: option(400), records: option(1_000_000), seconds: option(10) },
+  options: {
+    processes: option(6),
+    tasks: option(400),
+    records: option(1_000_000),
+    seconds: option(10),
+    "per-read": option(1),
+  },
 });
-const [processes, tasks] = [Number(values.processes), Number(values.tasks)];
+const [processes, tasks, perRead] = [Number(values.processes), Number(values.tasks), Number(values["per-read"])];
 const [records, seconds] = [Number(values.records), Number(values.seconds)];
-if (!(Math.min(processes, tasks, records - 1, seconds) > 0)) {
-  console.error("usage: node dist/bench.js [--processes N] [--tasks N] [--records N] [--seconds N]");
+if (!(Math.min(processes, tasks, perRead, records - 1, seconds) > 0)) {
+  console.error("usage: node dist/bench.js [--processes N] [--tasks N] [--records N] [--seconds N] [--per-read N]");
   process.exit(2);
 }
 // The account of rank n is picked in proportion to the integral of x^-skew from n - 0.5 to n + 0.5.
@@ -48,12 +54,13 @@ async function work(prefix: string) {
     while (performance.now() < began + 1000 * seconds) {
       const [name, payee] = [pick(), Math.random() < 0.1 ? pick() : undefined];
       if (payee === undefined) {
-        const grant = await agent.acquire({ shared: [name] });
-        if (grant.text(name)?.length !== valueSize) {
-          throw new Error(`${name} has no balance`);
+        const shared = perRead === 1 ? [name] : [...new Set(Array.from({ length: perRead }, pick))];
+        const grant = await agent.acquire({ shared });
+        if (shared.some((read) => grant.text(read)?.length !== valueSize)) {
+          throw new Error(`one of ${shared} has no balance`);
         }
         await grant.release();
-        grants++;
+        grants += shared.length;
       } else if (payee !== name) {
         await transfer(name, payee);
       }
