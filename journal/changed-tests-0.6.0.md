@@ -51,7 +51,7 @@ A test that is wrong may be replaced only by one as strict, and someone who did 
 | `TestNoWeatherGivesABatchAWrongDate` | With a drifting clock, a range may be wider than 100 ms by the time since the last certificate, but by no more than 50 ms. | As strict about wrong dates. **The limit on doubt is weaker in that one climate:** the log cannot show that a clock is slow by only 110 to 150 ms, and seed 25 has four such batches. Only the rule that misdated batches could meet the old limit, so that was wrong. The check added the bound of 50 ms, which every seed meets. |
 | `TestALaggingWitnessThatHasSignedMisdatesNoBatch` | It builds stretches, with the slow certificate logged and not, and is no longer expected to fail. | Stricter. It checks every batch, with no slack, and fails under the old rule. |
 | `TestAnExhibitDatesNoCertificateBeforeItsMajoritySigned`, `TestAMakerCannotTakeOutAStepsTime`, `TestWithOneShardAMakerCannotWithholdATime` | Where one witness's time is far from the others', or missing, they want the exact range in place of one time. | Right, since [a wrong clock could have given that time](bugs/exhibit-blames-provider-for-witnesses.md#the-second-fix-agreement-proves-nothing). |
-| The drill's impatient calls, which have up to 8 ms | One that its client refuses for want of time counts as cancelled, like one whose deadline has passed. | Right, since both errors are `DeadlineExceeded`, and the worker asked for that. At 120,000 grants a second such refusals failed scenarios with no fault to blame. **Weaker** in that a needless refusal of such a call goes unseen. Calls with no deadline count as before. |
+| The drill's impatient calls, which have up to 8 ms | One that its client refuses for want of time counts as cancelled if the record shows that it was hopeless: no later read, or write, of that client was granted by its deadline. Otherwise it is a failed call, as before. | Right, since such a call always counted as cancelled once its deadline had passed, and the refusal is documented. A needless refusal still fails the drill. A first form excused every such refusal, which was weaker, and was replaced. |
 | `TestOverloadKeepsItsGoodputAndEnds` | Its links carry 300 KB a second, where they had 350. | The client [now serves](overload-fewer-frames.md) all of the old load, and the test fails if nothing is refused. The load and the limits are the same, so it is stricter: the client from before the change serves 12% of the peak on these links, where the test wants 85. At 275 KB even the light load fills them, so the test has little room below. |
 | `TestOnlyABusySessionsWritesWaitForItsNextTurn`, `TestHowLongABusySessionGathers` | A busy session with nothing to send may now leave a write too. Each has a new case. | They follow [the new pace](frames-in-step.md). No write may be left for over 2 ms, as before. |
 | `TestStandbyWithAHungDiskTakesOver`, in a refill | It waits a second for the witnesses' checkpoints before it starts the standby. | As strict. Those come later after an import, and the test could not stage its refill. |

@@ -176,7 +176,9 @@ func measure(h *history.History, p history.Period, skip func(*history.Job) bool)
 }
 
 func (r *run) report(h *history.History, served history.Period) *Report {
-	verdict, service := history.Check(h), measure(h, served, isDoomed)
+	verdict := history.Check(h)
+	h.ExcuseHopelessCalls()
+	service := measure(h, served, isDoomed)
 	if service.Grants == 0 {
 		r.problem(errors.New("nothing was granted, so nothing was checked"))
 	}

@@ -46,6 +46,8 @@ type Job struct {
 	Held Time
 	// Ending and Ended enclose the call of Commit or Release.
 	Ending, Ended Time
+	// Due is the deadline of a call that its client has refused before that, for want of time.
+	Due Time
 
 	Client int32
 	Answer Answer

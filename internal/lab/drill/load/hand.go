@@ -48,10 +48,11 @@ func (h *localHand) acquire(ctx context.Context, job *history.Job, try bool, can
 		job.Answer = history.AlreadyCommitted
 	case try && errors.Is(err, lockledger.ErrBusy):
 		job.Answer = history.Busy
-	case gaveUp(ctx, cancelAfter, err):
+	case cancelAfter > 0 && ctx.Err() != nil:
 		job.Answer = history.Cancelled
 	default:
 		job.Answer = history.Refused
+		noteDue(job, cancelAfter, err)
 		return err
 	}
 	return nil

@@ -151,18 +151,20 @@ func (w *worker) call(p plan, steps func(*history.Job) []lockledger.Step) {
 		job.Answer = history.StillUnmet
 	case p.once != 0 && errors.Is(err, lockledger.ErrAlreadyCommitted):
 		job.Answer = history.AlreadyCommitted
-	case gaveUp(ctx, p.cancelAfter, err):
+	case p.cancelAfter > 0 && ctx.Err() != nil:
 		job.Answer = history.Cancelled
 	default:
+		noteDue(job, p.cancelAfter, err)
 		w.count(err)
 		w.rest(backoff)
 	}
 }
 
-// gaveUp reports whether a call has run out of the time that its worker gave it. One that was meant to may be told so
-// a few milliseconds early, by a client that sees it coming.
-func gaveUp(ctx context.Context, patience time.Duration, err error) bool {
-	return patience > 0 && (ctx.Err() != nil || patience <= impatience && errors.Is(err, context.DeadlineExceeded))
+// noteDue marks an impatient call that its client has refused before its deadline, for want of time.
+func noteDue(job *history.Job, patience time.Duration, err error) {
+	if patience > 0 && patience <= impatience && errors.Is(err, context.DeadlineExceeded) {
+		job.Due = job.Sent + patience
+	}
 }
 
 // withPatience is for a call that gives up after d, unless that is zero.

@@ -59,9 +59,10 @@ func (w *worker) update(p plan) {
 		job.Answer, job.End = history.Granted, history.Released
 	case p.once != 0 && errors.Is(err, lockledger.ErrAlreadyCommitted):
 		job.Answer, job.End = history.AlreadyCommitted, history.CommitUnknown // it may have found its own first attempt
-	case gaveUp(ctx, p.cancelAfter, err):
+	case p.cancelAfter > 0 && ctx.Err() != nil:
 		job.Answer = history.Cancelled
 	default:
+		noteDue(job, p.cancelAfter, err)
 		w.count(err)
 		w.rest(backoff)
 	}
