@@ -10,6 +10,9 @@ import (
 	"github.com/lockledger/lockledger/internal/protocol/feed"
 )
 
+// A read gives a name without a record this version or a higher one.
+const unwritten = 1 << 62
+
 // Watch yields a record's present value, and then each new one. A loop that falls behind by a quarter of a second,
 // or whose witness fails, skips to the latest. Old is the value that it yielded before, and Version is zero
 // for a name that was never written or is forgotten. An error is the last thing that it yields.
@@ -38,8 +41,11 @@ func (c *Client) watch(ctx context.Context, name string, yield func(Write, error
 		forgotten := false
 		if next == nil && err == nil {
 			var r *Result
-			if r, err = c.Read(ctx, name); err == nil {
-				next = &feed.Write{New: r.Value(name), Version: r.grant.record(0).State().Version}
+			if r, err = c.Peek(ctx, name); err == nil {
+				next = &feed.Write{New: r.Value(name), Version: r.Version(name)}
+				if next.Version >= unwritten {
+					next.Version = 0
+				}
 				forgotten = next.Version == 0 && last != nil && last.New != nil // it has been deleted since
 			}
 		}

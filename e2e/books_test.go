@@ -176,7 +176,9 @@ func TestAnAgentPagesAStatementWithinItsCallersPrefixes(t *testing.T) {
 			t.Errorf("%s gives %v", request, err)
 		}
 	}
-	if _, err := ask("Statement", `{"name": "secret/a"}`); !errors.Is(err, lockledger.ErrDenied) {
-		t.Errorf("another's statement gives %v", err)
+	for _, method := range []string{"Statement", "WatchRecord"} {
+		if _, err := ask(method, `{"name": "secret/a"}`); !errors.Is(err, lockledger.ErrDenied) {
+			t.Errorf("%s of another's record gives %v", method, err)
+		}
 	}
 }

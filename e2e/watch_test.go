@@ -91,8 +91,11 @@ func TestAWatchGivesDeletionsSkipsAheadAndEndsWithItsClient(t *testing.T) {
 			t.Fatalf("it yields %+v (%v), and not %s", w, err, want)
 		}
 	}
+	held, err := writer.Acquire(ctx, lockledger.Exclusive("a"))
+	must(t, err)
 	expect(">first false 1")
-	_, err := writer.Apply(ctx, lockledger.Delete("a"))
+	must(t, held.Release(ctx))
+	_, err = writer.Apply(ctx, lockledger.Delete("a"))
 	must(t, err)
 	expect("first> true 2")
 

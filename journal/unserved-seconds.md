@@ -55,5 +55,9 @@ That is true as it stands, but it shows how little the name means. When nobody s
 
 ## What stays open
 
+An outage is not yet counted to within a second. Three hangs of 10.0 s on real processes counted 9, 8 and 9. Up to two seconds are lost to whole seconds, and about half a second to the margin after each countersignature.
+A smaller margin cannot mend that, since an outage of 10.9 s can hold only nine whole seconds. Calling a partly served second unserved would, but each stated second must be true.
+So statements need milliseconds. That changes what witnesses sign and what both verifiers add up, and an archive of 0.5.0 would refuse them, so it needs a rules number. It was not built.
+
 A witness that has rebooted regains good standing only in a new epoch. So if most reboot during an outage, the provider is not charged for the rest of it.
 With most clocks wrong by different amounts, two witnesses could agree on a second that each saw in a different outage. Every random run of the simulator checks the total against the true stall, with such clocks too.

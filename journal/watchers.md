@@ -16,7 +16,7 @@ An earlier trial compared the ways out, on three cores:
 |---|---|---|
 | State at the witness | It keeps the list, and may drop it at any time. | The feed keeps none. But 25,000 names in every poll are 20 MB a second from one client. |
 | What a lost answer, a full list or a new witness costs | One rule for all: the client lists its names again and reads each record. Versions put reads and writes in order. | Cursors would lose no write, and need the feed's pages to be saved. |
-| The first value | An ordinary read, once the name is listed. | The witness's own copy may be uncertified, or lag behind the caller's last write. |
+| The first value | A `Peek`, once the name is listed. It was a `Get` at first, which waited for any holder. | The witness's own copy may be uncertified, or lag behind the caller's last write. |
 | Changing the list while a poll waits | A second link. The list goes by a number, and not by its link. | Ending the poll hangs up, and would cost a handshake for each new name. |
 | The message | A topic of `Query`, so no format has changed. | |
 
@@ -37,4 +37,4 @@ A client leaves a witness whose answers show no new batch, since even an idle sh
 
 - Many `Changes` loops still slow the witnesses. A client would have to share one stream among loops with different cursors.
 - A write is copied to each list that has its name, in the witness's turn. Only the room for lists bounds that, at about 4,000 for one key.
-- A record that is held exclusively delays its watch's first value.
+- The agent keeps no watch between calls, so each value costs its caller a read.

@@ -12,7 +12,7 @@ from .batch import Job, Outcome, send_line
 from .blocking import finish
 from .books import Booked
 from .calls import Calls, Feed
-from .changes import Commit
+from .changes import Commit, Write
 from .grant import Grant
 from .link import Granted
 from .requests import Change, Issued, Locks, Record, copy_of, with_id
@@ -48,6 +48,12 @@ class Agent(Calls[Grant]):
             yield from names
             if not after:
                 return
+
+    def watch(self, name: str) -> Iterator[Write]:
+        """Yields a record's present value, and then each new one. A slow loop gets the latest."""
+        last = None
+        while True:
+            yield (last := finish(self._next_value(name, last)))
 
     def statement(
         self, name: str, start: Issued | None = None, end: Issued | None = None, timeout: float | None = None

@@ -8,7 +8,7 @@ from typing import Any, TypeVar, overload
 from .batch import Job, Outcome, send_line
 from .books import Booked
 from .calls import Calls, Feed, Later
-from .changes import Commit
+from .changes import Commit, Write
 from .grant import AsyncGrant
 from .link import Granted, make_call
 from .requests import Change, Issued, Locks, Record, copy_of, with_id
@@ -48,6 +48,12 @@ class AsyncAgent(Calls[AsyncGrant]):
                 yield name
             if not after:
                 return
+
+    async def watch(self, name: str) -> AsyncIterator[Write]:
+        """Is like Agent.watch."""
+        last = None
+        while True:
+            yield (last := await self._next_value(name, last))
 
     async def statement(
         self, name: str, start: Issued | None = None, end: Issued | None = None, timeout: float | None = None

@@ -10,7 +10,7 @@ from typing import Any, Generic, TypeVar
 from .attempts import Attempts
 from .batch import Job, Outcome, run_batch, values_in
 from .books import Booked, booked_of
-from .changes import Commit, commits_in
+from .changes import Commit, Write, commits_in, write_of
 from .clock import Deadline, Instant
 from .errors import AgentError, is_about_another_id, is_interruption
 from .grant import Held
@@ -92,6 +92,12 @@ class Calls(abc.ABC, Generic[G]):
         if page["binaryNames"]:
             raise ValueError(f"a name that starts with {prefix} is not text")
         return page["names"], page["next"]
+
+    async def _next_value(self, name: str, last: Write | None) -> Write:
+        request = {"name": name, "text": True} | ({"after": str(last.version)} if last else {})
+        while "write" not in (reply := await self._call("WatchRecord", request, None)):
+            pass
+        return write_of(reply["write"])._replace(old=last.new if last else None)
 
     async def _lines_after(
         self, name: str, start: Issued | None, end: Issued | None, after: str, timeout: float | None

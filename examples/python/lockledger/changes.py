@@ -38,11 +38,12 @@ def commits_in(page: Any, progress: bool) -> list[Commit]:
 def commit_of(commit: Any) -> Commit:
     """Reads a Committed of a reply."""
     ids = commit["ids"] + [b64decode(encoded) for encoded in commit["binaryIds"]]
-    writes = [_write(write) for write in commit["writes"]]
+    writes = [write_of(write) for write in commit["writes"]]
     return Commit(commit["cursor"], commit["once"], ids, commit["key"], writes, commit["partial"])
 
 
-def _write(write: Any) -> Write:
+def write_of(write: Any) -> Write:
+    """Reads a Written of a reply."""
     name = write["name"] or b64decode(write["binaryName"])
     return Write(name, value_of(write.get("old", {})), value_of(write.get("new", {})), int(write["version"]))
 

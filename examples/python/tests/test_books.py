@@ -1,12 +1,13 @@
-"""Questions about the past."""
+"""Questions about the past, and watching a record."""
 
 import asyncio
 import tempfile
+import threading
 from datetime import datetime, timezone
 
 from lockledger import Agent, AsyncAgent, Write
 
-from .rig import CLUSTER, AgentTest, Program, scratch
+from .rig import CLUSTER, SOCKET, AgentTest, Program, agent, put, scratch
 
 
 class BooksTest(AgentTest):
@@ -18,17 +19,17 @@ class BooksTest(AgentTest):
         self.addCleanup(keeper.stop)
         books, socket = keeper.ready.split()[-1], f"{own}/s"
         self.addCleanup(Program("agent", "--profile", f"{CLUSTER}/worker", "--socket", socket, "--books", books).stop)
-        agent = Agent(socket)
-        agent.apply([{"name": "booked/a", "add": 7}], once="booked-1")
-        agent.apply([{"name": "booked/a", "add": -2}, {"name": "booked/b", "add": 2}], once="booked-2")
+        booked = Agent(socket)
+        booked.apply([{"name": "booked/a", "add": 7}], once="booked-1")
+        booked.apply([{"name": "booked/a", "add": -2}, {"name": "booked/b", "add": 2}], once="booked-2")
 
-        lines = list(agent.statement("booked/a"))
+        lines = list(booked.statement("booked/a"))
         self.assertEqual(
             [(line.once, line.writes[0].new) for line in lines], [("booked-1", "7"), ("booked-2", "5")], lines
         )
-        job = agent.job("booked-2")
+        job = booked.job("booked-2")
         self.assertEqual((job.ending, job.writes[0][:3]), ("done", Write("booked/a", "7", "5", 0)[:3]))
-        self.assertEqual(list(agent.statement("booked/a", job.time, datetime.now(timezone.utc)))[-1], lines[1])
+        self.assertEqual(list(booked.statement("booked/a", job.time, datetime.now(timezone.utc)))[-1], lines[1])
 
         async def again() -> object:
             other = AsyncAgent(socket)
@@ -36,4 +37,20 @@ class BooksTest(AgentTest):
 
         self.assertEqual(asyncio.run(again()), (lines, job))
         with self.assert_fails("invalid_argument"):
-            agent.job("")
+            booked.job("")
+
+    def test_a_watch(self) -> None:
+        values = agent.watch("watched")
+        self.assertEqual(next(values), Write("watched", None, None, 0))
+        writer = threading.Timer(0.2, put, ["watched", "1"])
+        writer.start()
+        self.assertEqual(next(values)[1:3], (None, "1"))
+        writer.join()
+        put("watched", "2")
+        put("watched", "3")
+        self.assertEqual(next(values)[1:3], ("1", "3"))
+
+        async def first() -> object:
+            return (await anext(AsyncAgent(SOCKET).watch("watched"))).new
+
+        self.assertEqual(asyncio.run(first()), "3")

@@ -5,7 +5,7 @@ import { types } from "node:util";
 import { Attempts } from "./attempts.js";
 import { type BatchJob, BatchStopped, type Outcome, runBatch } from "./batch.js";
 import { type Booked, bookedOf, type Job, jobOf } from "./books.js";
-import { type ChangesOptions, type Commit, commitsIn, contentOf, type Written } from "./changes.js";
+import { type ChangesOptions, type Commit, commitsIn, contentOf, type Written, writtenOf } from "./changes.js";
 import { Instant } from "./clock.js";
 import { AgentError, isAboutAnotherID } from "./errors.js";
 import { beginJob, endJob, Grant, isIncomplete } from "./grant.js";
@@ -97,6 +97,18 @@ export class Agent {
       yield* page.names;
       after = page.next;
     } while (after !== "");
+  }
+
+  /** Yields a record's present value, and then each new one. A slow loop gets the latest. */
+  async *watch(name: string, signal?: AbortSignal): AsyncGenerator<Written> {
+    for (let last: Written | undefined; ; ) {
+      const after: { after?: string } = last === undefined ? {} : { after: String(last.version) };
+      const { write } = await this.call("WatchRecord", { name, ...after, text: true }, signal);
+      if (write !== undefined) {
+        last = { ...writtenOf(write), old: last?.new };
+        yield { ...last };
+      }
+    }
   }
 
   /** Yields a record's writes from one time up to another, from the agent's --books. */

@@ -48,18 +48,24 @@ export interface Page {
   loop: string;
 }
 
-/** Reads one of a reply's. */
+/** A Written of a reply. */
+export type RawWrite = Page["commits"][number]["writes"][number];
+
+/** Reads one. */
+export const writtenOf = (write: RawWrite): Written => ({
+  name: write.name || decode(write.binaryName),
+  old: contentOf(write.old),
+  new: contentOf(write.new),
+  version: BigInt(write.version),
+});
+
+/** Reads one of a reply's commits. */
 export const commitOf = ({ cursor, once, ids, binaryIds, key, writes, partial }: Page["commits"][number]): Commit => ({
   cursor,
   once,
   ids: [...ids, ...binaryIds.map(decode)],
   key,
-  writes: writes.map((write) => ({
-    name: write.name || decode(write.binaryName),
-    old: contentOf(write.old),
-    new: contentOf(write.new),
-    version: BigInt(write.version),
-  })),
+  writes: writes.map(writtenOf),
   partial,
 });
 

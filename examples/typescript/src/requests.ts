@@ -2,7 +2,7 @@
 
 import { types } from "node:util";
 import type { Entry } from "./books.js";
-import type { Page } from "./changes.js";
+import type { Page, RawWrite } from "./changes.js";
 
 /** When a job was issued: a Date, or the same in RFC 3339. */
 export type Issued = Date | string;
@@ -53,6 +53,7 @@ export interface Calls {
   Apply: [JobID & { changes: Change[]; text: true }, { records: Records }];
   CallOff: [JobID, object];
   List: [{ prefix: string; after: string }, { names: string[]; binaryNames: string[]; next: string }];
+  WatchRecord: [{ name: string; after?: string; text: true }, { write?: RawWrite }];
   Statement: [
     { name: string; fromTime?: string; toTime?: string; after: string; text: true },
     { lines: Entry[]; next: string },

@@ -178,6 +178,8 @@ func (o *other) confine(rights *cluster.Rights) error {
 		if prefix = r.Prefix; r.After == "" {
 			return nil
 		}
+	case *agentpb.WatchRecordRequest:
+		prefix = r.Name
 	case *agentpb.StatementRequest:
 		prefix = r.Name
 	case *agentpb.JobRequest:

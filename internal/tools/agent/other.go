@@ -33,13 +33,15 @@ func (c *call) parseOther() error {
 		c.other.request = new(agentpb.ListRequest)
 	case "Changes":
 		c.other.request = new(agentpb.ChangesRequest)
+	case "WatchRecord":
+		c.other.request = new(agentpb.WatchRecordRequest)
 	case "Statement":
 		c.other.request = new(agentpb.StatementRequest)
 	case "Job":
 		c.other.request = new(agentpb.JobRequest)
 	default:
 		c.other = nil
-		return fmt.Errorf("%w as %.100q; Other takes List, Changes, Statement and Job", agentlink.ErrNoCall, c.Text)
+		return fmt.Errorf("%w as %.100q; Other takes List, Changes, WatchRecord, Statement and Job", agentlink.ErrNoCall, c.Text)
 	}
 	_ = strictJSON("").Unmarshal(c.JSON, c.other.request) // it leaves any error in the message
 	return undecoded(c.other.request)
@@ -55,6 +57,8 @@ func (o *other) run(ctx context.Context, c *call) (err error) {
 			hideIDs(page, o.rights)
 		}
 		o.reply = page
+	case *agentpb.WatchRecordRequest:
+		o.reply, err = a.nextValue(ctx, r)
 	case *agentpb.StatementRequest:
 		o.reply, err = a.pageOfStatement(ctx, r, o.rights)
 	case *agentpb.JobRequest:

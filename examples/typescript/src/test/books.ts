@@ -1,4 +1,4 @@
-// Questions about the past.
+// Questions about the past, and watching a record.
 
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
@@ -6,7 +6,7 @@ import { once } from "node:events";
 import { join } from "node:path";
 import { test } from "node:test";
 import { Agent, type Booked } from "../agent.js";
-import { binary, dir, limit, start, stop } from "./rig.js";
+import { binary, dir, limit, agent as local, put, start, stop } from "./rig.js";
 
 test("a statement and a job", limit, async (t) => {
   const flags = ["--profile", join(dir, "c/reader"), "--dir", join(dir, "books"), "--book", "--listen", "127.0.0.1:0"];
@@ -32,4 +32,16 @@ test("a statement and a job", limit, async (t) => {
   assert.deepEqual([job.ending, job.writes[0]?.old, job.earlier], ["done", "7", []]);
   assert.equal((await linesOf({ from: job.time, to: new Date() })).at(-1), "booked-2 5");
   await assert.rejects(agent.job(""), { code: "invalid_argument" });
+});
+
+test("a watch", limit, async () => {
+  const values = local.watch("watched");
+  assert.deepEqual((await values.next()).value, { name: "watched", old: undefined, new: undefined, version: 0n });
+  const next = values.next();
+  await put({ watched: "1" });
+  assert.equal((await next).value.new, "1");
+  await put({ watched: "2" });
+  await put({ watched: "3" });
+  const { value } = await values.next();
+  assert.deepEqual([value.old, value.new], ["1", "3"]);
 });

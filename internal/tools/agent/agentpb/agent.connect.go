@@ -44,6 +44,8 @@ const (
 	AgentListProcedure = "/lockledger.v1.Agent/List"
 	// AgentChangesProcedure is the fully-qualified name of the Agent's Changes RPC.
 	AgentChangesProcedure = "/lockledger.v1.Agent/Changes"
+	// AgentWatchRecordProcedure is the fully-qualified name of the Agent's WatchRecord RPC.
+	AgentWatchRecordProcedure = "/lockledger.v1.Agent/WatchRecord"
 	// AgentStatementProcedure is the fully-qualified name of the Agent's Statement RPC.
 	AgentStatementProcedure = "/lockledger.v1.Agent/Statement"
 	// AgentJobProcedure is the fully-qualified name of the Agent's Job RPC.
@@ -81,6 +83,9 @@ type AgentClient interface {
 	// It waits up to 5 seconds for one, and then gives only a cursor. A call may be repeated, also at another agent.
 	// A cursor that is too old is failed_precondition, with the reason gap.
 	Changes(context.Context, *ChangesRequest) (*ChangesResponse, error)
+	// WatchRecord gives a record's value once its version is not `after`. It waits up to 5 seconds for that, and then gives no write.
+	// Values between two calls are skipped.
+	WatchRecord(context.Context, *WatchRecordRequest) (*WatchRecordResponse, error)
 	// Statement gives a page of a record's writes in a period, from the book that the agent's --books names.
 	// If the book lacks some of the period, that is failed_precondition, with the reason gap.
 	Statement(context.Context, *StatementRequest) (*StatementResponse, error)
@@ -154,6 +159,12 @@ func NewAgentClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(agentMethods.ByName("Changes")),
 			connect.WithClientOptions(opts...),
 		),
+		watchRecord: connect.NewClient[WatchRecordRequest, WatchRecordResponse](
+			httpClient,
+			baseURL+AgentWatchRecordProcedure,
+			connect.WithSchema(agentMethods.ByName("WatchRecord")),
+			connect.WithClientOptions(opts...),
+		),
 		statement: connect.NewClient[StatementRequest, StatementResponse](
 			httpClient,
 			baseURL+AgentStatementProcedure,
@@ -219,21 +230,22 @@ func NewAgentClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 
 // agentClient implements AgentClient.
 type agentClient struct {
-	acquire    *connect.Client[AcquireRequest, AcquireResponse]
-	get        *connect.Client[GetRequest, GetResponse]
-	apply      *connect.Client[ApplyRequest, ApplyResponse]
-	list       *connect.Client[ListRequest, ListResponse]
-	changes    *connect.Client[ChangesRequest, ChangesResponse]
-	statement  *connect.Client[StatementRequest, StatementResponse]
-	job        *connect.Client[JobRequest, JobResponse]
-	commit     *connect.Client[CommitRequest, CommitResponse]
-	markDone   *connect.Client[MarkDoneRequest, MarkDoneResponse]
-	markFailed *connect.Client[MarkFailedRequest, MarkFailedResponse]
-	callOff    *connect.Client[CallOffRequest, CallOffResponse]
-	release    *connect.Client[ReleaseRequest, ReleaseResponse]
-	renew      *connect.Client[RenewRequest, RenewResponse]
-	watch      *connect.Client[WatchRequest, WatchResponse]
-	stamp      *connect.Client[StampRequest, StampResponse]
+	acquire     *connect.Client[AcquireRequest, AcquireResponse]
+	get         *connect.Client[GetRequest, GetResponse]
+	apply       *connect.Client[ApplyRequest, ApplyResponse]
+	list        *connect.Client[ListRequest, ListResponse]
+	changes     *connect.Client[ChangesRequest, ChangesResponse]
+	watchRecord *connect.Client[WatchRecordRequest, WatchRecordResponse]
+	statement   *connect.Client[StatementRequest, StatementResponse]
+	job         *connect.Client[JobRequest, JobResponse]
+	commit      *connect.Client[CommitRequest, CommitResponse]
+	markDone    *connect.Client[MarkDoneRequest, MarkDoneResponse]
+	markFailed  *connect.Client[MarkFailedRequest, MarkFailedResponse]
+	callOff     *connect.Client[CallOffRequest, CallOffResponse]
+	release     *connect.Client[ReleaseRequest, ReleaseResponse]
+	renew       *connect.Client[RenewRequest, RenewResponse]
+	watch       *connect.Client[WatchRequest, WatchResponse]
+	stamp       *connect.Client[StampRequest, StampResponse]
 }
 
 // Acquire calls lockledger.v1.Agent.Acquire.
@@ -275,6 +287,15 @@ func (c *agentClient) List(ctx context.Context, req *ListRequest) (*ListResponse
 // Changes calls lockledger.v1.Agent.Changes.
 func (c *agentClient) Changes(ctx context.Context, req *ChangesRequest) (*ChangesResponse, error) {
 	response, err := c.changes.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// WatchRecord calls lockledger.v1.Agent.WatchRecord.
+func (c *agentClient) WatchRecord(ctx context.Context, req *WatchRecordRequest) (*WatchRecordResponse, error) {
+	response, err := c.watchRecord.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -386,6 +407,9 @@ type AgentHandler interface {
 	// It waits up to 5 seconds for one, and then gives only a cursor. A call may be repeated, also at another agent.
 	// A cursor that is too old is failed_precondition, with the reason gap.
 	Changes(context.Context, *ChangesRequest) (*ChangesResponse, error)
+	// WatchRecord gives a record's value once its version is not `after`. It waits up to 5 seconds for that, and then gives no write.
+	// Values between two calls are skipped.
+	WatchRecord(context.Context, *WatchRecordRequest) (*WatchRecordResponse, error)
 	// Statement gives a page of a record's writes in a period, from the book that the agent's --books names.
 	// If the book lacks some of the period, that is failed_precondition, with the reason gap.
 	Statement(context.Context, *StatementRequest) (*StatementResponse, error)
@@ -453,6 +477,12 @@ func NewAgentHandler(svc AgentHandler, opts ...connect.HandlerOption) (string, h
 		AgentChangesProcedure,
 		svc.Changes,
 		connect.WithSchema(agentMethods.ByName("Changes")),
+		connect.WithHandlerOptions(opts...),
+	)
+	agentWatchRecordHandler := connect.NewUnaryHandlerSimple(
+		AgentWatchRecordProcedure,
+		svc.WatchRecord,
+		connect.WithSchema(agentMethods.ByName("WatchRecord")),
 		connect.WithHandlerOptions(opts...),
 	)
 	agentStatementHandler := connect.NewUnaryHandlerSimple(
@@ -527,6 +557,8 @@ func NewAgentHandler(svc AgentHandler, opts ...connect.HandlerOption) (string, h
 			agentListHandler.ServeHTTP(w, r)
 		case AgentChangesProcedure:
 			agentChangesHandler.ServeHTTP(w, r)
+		case AgentWatchRecordProcedure:
+			agentWatchRecordHandler.ServeHTTP(w, r)
 		case AgentStatementProcedure:
 			agentStatementHandler.ServeHTTP(w, r)
 		case AgentJobProcedure:
@@ -574,6 +606,10 @@ func (UnimplementedAgentHandler) List(context.Context, *ListRequest) (*ListRespo
 
 func (UnimplementedAgentHandler) Changes(context.Context, *ChangesRequest) (*ChangesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("lockledger.v1.Agent.Changes is not implemented"))
+}
+
+func (UnimplementedAgentHandler) WatchRecord(context.Context, *WatchRecordRequest) (*WatchRecordResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("lockledger.v1.Agent.WatchRecord is not implemented"))
 }
 
 func (UnimplementedAgentHandler) Statement(context.Context, *StatementRequest) (*StatementResponse, error) {

@@ -1289,6 +1289,113 @@ func (x *Committed) GetPartial() bool {
 	return false
 }
 
+type WatchRecordRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The version of the last write that the caller has had. Without it, the answer has the present value.
+	After *uint64 `protobuf:"varint,2,opt,name=after,proto3,oneof" json:"after,omitempty"`
+	// Give the value as text, if it is UTF-8.
+	Text          bool `protobuf:"varint,3,opt,name=text,proto3" json:"text,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchRecordRequest) Reset() {
+	*x = WatchRecordRequest{}
+	mi := &file_lockledger_v1_agent_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchRecordRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchRecordRequest) ProtoMessage() {}
+
+func (x *WatchRecordRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_lockledger_v1_agent_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchRecordRequest.ProtoReflect.Descriptor instead.
+func (*WatchRecordRequest) Descriptor() ([]byte, []int) {
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *WatchRecordRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *WatchRecordRequest) GetAfter() uint64 {
+	if x != nil && x.After != nil {
+		return *x.After
+	}
+	return 0
+}
+
+func (x *WatchRecordRequest) GetText() bool {
+	if x != nil {
+		return x.Text
+	}
+	return false
+}
+
+type WatchRecordResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It has no old value. Its version is 0 for a name that was never written or is forgotten.
+	Write         *Written `protobuf:"bytes,1,opt,name=write,proto3" json:"write,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchRecordResponse) Reset() {
+	*x = WatchRecordResponse{}
+	mi := &file_lockledger_v1_agent_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchRecordResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchRecordResponse) ProtoMessage() {}
+
+func (x *WatchRecordResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_lockledger_v1_agent_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchRecordResponse.ProtoReflect.Descriptor instead.
+func (*WatchRecordResponse) Descriptor() ([]byte, []int) {
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *WatchRecordResponse) GetWrite() *Written {
+	if x != nil {
+		return x.Write
+	}
+	return nil
+}
+
 type StatementRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1305,7 +1412,7 @@ type StatementRequest struct {
 
 func (x *StatementRequest) Reset() {
 	*x = StatementRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[15]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1317,7 +1424,7 @@ func (x *StatementRequest) String() string {
 func (*StatementRequest) ProtoMessage() {}
 
 func (x *StatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[15]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1437,7 @@ func (x *StatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementRequest.ProtoReflect.Descriptor instead.
 func (*StatementRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{15}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StatementRequest) GetName() string {
@@ -1380,7 +1487,7 @@ type StatementResponse struct {
 
 func (x *StatementResponse) Reset() {
 	*x = StatementResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[16]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1392,7 +1499,7 @@ func (x *StatementResponse) String() string {
 func (*StatementResponse) ProtoMessage() {}
 
 func (x *StatementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[16]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1405,7 +1512,7 @@ func (x *StatementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementResponse.ProtoReflect.Descriptor instead.
 func (*StatementResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{16}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StatementResponse) GetLines() []*Booked {
@@ -1433,7 +1540,7 @@ type JobRequest struct {
 
 func (x *JobRequest) Reset() {
 	*x = JobRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[17]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1445,7 +1552,7 @@ func (x *JobRequest) String() string {
 func (*JobRequest) ProtoMessage() {}
 
 func (x *JobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[17]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1458,7 +1565,7 @@ func (x *JobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobRequest.ProtoReflect.Descriptor instead.
 func (*JobRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{17}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *JobRequest) GetOnce() string {
@@ -1486,7 +1593,7 @@ type JobResponse struct {
 
 func (x *JobResponse) Reset() {
 	*x = JobResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[18]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +1605,7 @@ func (x *JobResponse) String() string {
 func (*JobResponse) ProtoMessage() {}
 
 func (x *JobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[18]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1511,7 +1618,7 @@ func (x *JobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobResponse.ProtoReflect.Descriptor instead.
 func (*JobResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{18}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *JobResponse) GetJob() *Booked {
@@ -1544,7 +1651,7 @@ type Booked struct {
 
 func (x *Booked) Reset() {
 	*x = Booked{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[19]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1556,7 +1663,7 @@ func (x *Booked) String() string {
 func (*Booked) ProtoMessage() {}
 
 func (x *Booked) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[19]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1569,7 +1676,7 @@ func (x *Booked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Booked.ProtoReflect.Descriptor instead.
 func (*Booked) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{19}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Booked) GetTime() *timestamppb.Timestamp {
@@ -1616,7 +1723,7 @@ type Written struct {
 
 func (x *Written) Reset() {
 	*x = Written{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[20]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1628,7 +1735,7 @@ func (x *Written) String() string {
 func (*Written) ProtoMessage() {}
 
 func (x *Written) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[20]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1641,7 +1748,7 @@ func (x *Written) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Written.ProtoReflect.Descriptor instead.
 func (*Written) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{20}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Written) GetName() string {
@@ -1692,7 +1799,7 @@ type Value struct {
 
 func (x *Value) Reset() {
 	*x = Value{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[21]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1704,7 +1811,7 @@ func (x *Value) String() string {
 func (*Value) ProtoMessage() {}
 
 func (x *Value) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[21]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1717,7 +1824,7 @@ func (x *Value) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Value.ProtoReflect.Descriptor instead.
 func (*Value) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{21}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Value) GetValue() isValue_Value {
@@ -1773,7 +1880,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[22]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1785,7 +1892,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[22]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1798,7 +1905,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{22}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CommitRequest) GetGrant() string {
@@ -1837,7 +1944,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[23]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1849,7 +1956,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[23]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1862,7 +1969,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{23}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Write) GetName() string {
@@ -1937,7 +2044,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[24]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1949,7 +2056,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[24]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1962,7 +2069,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{24}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CommitResponse) GetProof() []byte {
@@ -1981,7 +2088,7 @@ type MarkDoneRequest struct {
 
 func (x *MarkDoneRequest) Reset() {
 	*x = MarkDoneRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[25]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1993,7 +2100,7 @@ func (x *MarkDoneRequest) String() string {
 func (*MarkDoneRequest) ProtoMessage() {}
 
 func (x *MarkDoneRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[25]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2006,7 +2113,7 @@ func (x *MarkDoneRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkDoneRequest.ProtoReflect.Descriptor instead.
 func (*MarkDoneRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{25}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *MarkDoneRequest) GetGrant() string {
@@ -2024,7 +2131,7 @@ type MarkDoneResponse struct {
 
 func (x *MarkDoneResponse) Reset() {
 	*x = MarkDoneResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[26]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2036,7 +2143,7 @@ func (x *MarkDoneResponse) String() string {
 func (*MarkDoneResponse) ProtoMessage() {}
 
 func (x *MarkDoneResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[26]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2049,7 +2156,7 @@ func (x *MarkDoneResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkDoneResponse.ProtoReflect.Descriptor instead.
 func (*MarkDoneResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{26}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{28}
 }
 
 type MarkFailedRequest struct {
@@ -2061,7 +2168,7 @@ type MarkFailedRequest struct {
 
 func (x *MarkFailedRequest) Reset() {
 	*x = MarkFailedRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[27]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2073,7 +2180,7 @@ func (x *MarkFailedRequest) String() string {
 func (*MarkFailedRequest) ProtoMessage() {}
 
 func (x *MarkFailedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[27]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2086,7 +2193,7 @@ func (x *MarkFailedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkFailedRequest.ProtoReflect.Descriptor instead.
 func (*MarkFailedRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{27}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *MarkFailedRequest) GetGrant() string {
@@ -2104,7 +2211,7 @@ type MarkFailedResponse struct {
 
 func (x *MarkFailedResponse) Reset() {
 	*x = MarkFailedResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[28]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2116,7 +2223,7 @@ func (x *MarkFailedResponse) String() string {
 func (*MarkFailedResponse) ProtoMessage() {}
 
 func (x *MarkFailedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[28]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2129,7 +2236,7 @@ func (x *MarkFailedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkFailedResponse.ProtoReflect.Descriptor instead.
 func (*MarkFailedResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{28}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{30}
 }
 
 type CallOffRequest struct {
@@ -2144,7 +2251,7 @@ type CallOffRequest struct {
 
 func (x *CallOffRequest) Reset() {
 	*x = CallOffRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[29]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2156,7 +2263,7 @@ func (x *CallOffRequest) String() string {
 func (*CallOffRequest) ProtoMessage() {}
 
 func (x *CallOffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[29]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2169,7 +2276,7 @@ func (x *CallOffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallOffRequest.ProtoReflect.Descriptor instead.
 func (*CallOffRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{29}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CallOffRequest) GetOnce() string {
@@ -2201,7 +2308,7 @@ type CallOffResponse struct {
 
 func (x *CallOffResponse) Reset() {
 	*x = CallOffResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[30]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2213,7 +2320,7 @@ func (x *CallOffResponse) String() string {
 func (*CallOffResponse) ProtoMessage() {}
 
 func (x *CallOffResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[30]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2226,7 +2333,7 @@ func (x *CallOffResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallOffResponse.ProtoReflect.Descriptor instead.
 func (*CallOffResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{30}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{32}
 }
 
 type ReleaseRequest struct {
@@ -2238,7 +2345,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[31]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2250,7 +2357,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[31]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2263,7 +2370,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{31}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ReleaseRequest) GetGrant() string {
@@ -2281,7 +2388,7 @@ type ReleaseResponse struct {
 
 func (x *ReleaseResponse) Reset() {
 	*x = ReleaseResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[32]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2293,7 +2400,7 @@ func (x *ReleaseResponse) String() string {
 func (*ReleaseResponse) ProtoMessage() {}
 
 func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[32]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2306,7 +2413,7 @@ func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{32}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{34}
 }
 
 type RenewRequest struct {
@@ -2318,7 +2425,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[33]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2330,7 +2437,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[33]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2343,7 +2450,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{33}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RenewRequest) GetGrant() string {
@@ -2363,7 +2470,7 @@ type RenewResponse struct {
 
 func (x *RenewResponse) Reset() {
 	*x = RenewResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[34]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2375,7 +2482,7 @@ func (x *RenewResponse) String() string {
 func (*RenewResponse) ProtoMessage() {}
 
 func (x *RenewResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[34]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2388,7 +2495,7 @@ func (x *RenewResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewResponse.ProtoReflect.Descriptor instead.
 func (*RenewResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{34}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RenewResponse) GetValidMs() uint64 {
@@ -2407,7 +2514,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[35]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2419,7 +2526,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[35]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2432,7 +2539,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{35}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *WatchRequest) GetGrant() string {
@@ -2452,7 +2559,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[36]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2464,7 +2571,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[36]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2477,7 +2584,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{36}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *WatchResponse) GetLost() bool {
@@ -2495,7 +2602,7 @@ type StampRequest struct {
 
 func (x *StampRequest) Reset() {
 	*x = StampRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[37]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2507,7 +2614,7 @@ func (x *StampRequest) String() string {
 func (*StampRequest) ProtoMessage() {}
 
 func (x *StampRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[37]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2520,7 +2627,7 @@ func (x *StampRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StampRequest.ProtoReflect.Descriptor instead.
 func (*StampRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{37}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{39}
 }
 
 type StampResponse struct {
@@ -2535,7 +2642,7 @@ type StampResponse struct {
 
 func (x *StampResponse) Reset() {
 	*x = StampResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[38]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2547,7 +2654,7 @@ func (x *StampResponse) String() string {
 func (*StampResponse) ProtoMessage() {}
 
 func (x *StampResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[38]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2560,7 +2667,7 @@ func (x *StampResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StampResponse.ProtoReflect.Descriptor instead.
 func (*StampResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{38}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *StampResponse) GetStamp() string {
@@ -2698,7 +2805,14 @@ const file_lockledger_v1_agent_proto_rawDesc = "" +
 	"\x03ids\x18\x05 \x03(\tR\x03ids\x12\x1d\n" +
 	"\n" +
 	"binary_ids\x18\x06 \x03(\fR\tbinaryIds\x12\x18\n" +
-	"\apartial\x18\a \x01(\bR\apartial\"\xbe\x01\n" +
+	"\apartial\x18\a \x01(\bR\apartial\"a\n" +
+	"\x12WatchRecordRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
+	"\x05after\x18\x02 \x01(\x04H\x00R\x05after\x88\x01\x01\x12\x12\n" +
+	"\x04text\x18\x03 \x01(\bR\x04textB\b\n" +
+	"\x06_after\"C\n" +
+	"\x13WatchRecordResponse\x12,\n" +
+	"\x05write\x18\x01 \x01(\v2\x16.lockledger.v1.WrittenR\x05write\"\xbe\x01\n" +
 	"\x10StatementRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x127\n" +
 	"\tfrom_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\bfromTime\x123\n" +
@@ -2770,13 +2884,14 @@ const file_lockledger_v1_agent_proto_rawDesc = "" +
 	"\fStampRequest\"<\n" +
 	"\rStampResponse\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\tR\x05stamp\x12\x15\n" +
-	"\x06now_us\x18\x02 \x01(\x04R\x05nowUs2\xb3\b\n" +
+	"\x06now_us\x18\x02 \x01(\x04R\x05nowUs2\x89\t\n" +
 	"\x05Agent\x12H\n" +
 	"\aAcquire\x12\x1d.lockledger.v1.AcquireRequest\x1a\x1e.lockledger.v1.AcquireResponse\x12<\n" +
 	"\x03Get\x12\x19.lockledger.v1.GetRequest\x1a\x1a.lockledger.v1.GetResponse\x12B\n" +
 	"\x05Apply\x12\x1b.lockledger.v1.ApplyRequest\x1a\x1c.lockledger.v1.ApplyResponse\x12?\n" +
 	"\x04List\x12\x1a.lockledger.v1.ListRequest\x1a\x1b.lockledger.v1.ListResponse\x12H\n" +
-	"\aChanges\x12\x1d.lockledger.v1.ChangesRequest\x1a\x1e.lockledger.v1.ChangesResponse\x12N\n" +
+	"\aChanges\x12\x1d.lockledger.v1.ChangesRequest\x1a\x1e.lockledger.v1.ChangesResponse\x12T\n" +
+	"\vWatchRecord\x12!.lockledger.v1.WatchRecordRequest\x1a\".lockledger.v1.WatchRecordResponse\x12N\n" +
 	"\tStatement\x12\x1f.lockledger.v1.StatementRequest\x1a .lockledger.v1.StatementResponse\x12<\n" +
 	"\x03Job\x12\x19.lockledger.v1.JobRequest\x1a\x1a.lockledger.v1.JobResponse\x12E\n" +
 	"\x06Commit\x12\x1c.lockledger.v1.CommitRequest\x1a\x1d.lockledger.v1.CommitResponse\x12K\n" +
@@ -2801,7 +2916,7 @@ func file_lockledger_v1_agent_proto_rawDescGZIP() []byte {
 	return file_lockledger_v1_agent_proto_rawDescData
 }
 
-var file_lockledger_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_lockledger_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_lockledger_v1_agent_proto_goTypes = []any{
 	(*AcquireRequest)(nil),        // 0: lockledger.v1.AcquireRequest
 	(*Moment)(nil),                // 1: lockledger.v1.Moment
@@ -2818,98 +2933,103 @@ var file_lockledger_v1_agent_proto_goTypes = []any{
 	(*ChangesRequest)(nil),        // 12: lockledger.v1.ChangesRequest
 	(*ChangesResponse)(nil),       // 13: lockledger.v1.ChangesResponse
 	(*Committed)(nil),             // 14: lockledger.v1.Committed
-	(*StatementRequest)(nil),      // 15: lockledger.v1.StatementRequest
-	(*StatementResponse)(nil),     // 16: lockledger.v1.StatementResponse
-	(*JobRequest)(nil),            // 17: lockledger.v1.JobRequest
-	(*JobResponse)(nil),           // 18: lockledger.v1.JobResponse
-	(*Booked)(nil),                // 19: lockledger.v1.Booked
-	(*Written)(nil),               // 20: lockledger.v1.Written
-	(*Value)(nil),                 // 21: lockledger.v1.Value
-	(*CommitRequest)(nil),         // 22: lockledger.v1.CommitRequest
-	(*Write)(nil),                 // 23: lockledger.v1.Write
-	(*CommitResponse)(nil),        // 24: lockledger.v1.CommitResponse
-	(*MarkDoneRequest)(nil),       // 25: lockledger.v1.MarkDoneRequest
-	(*MarkDoneResponse)(nil),      // 26: lockledger.v1.MarkDoneResponse
-	(*MarkFailedRequest)(nil),     // 27: lockledger.v1.MarkFailedRequest
-	(*MarkFailedResponse)(nil),    // 28: lockledger.v1.MarkFailedResponse
-	(*CallOffRequest)(nil),        // 29: lockledger.v1.CallOffRequest
-	(*CallOffResponse)(nil),       // 30: lockledger.v1.CallOffResponse
-	(*ReleaseRequest)(nil),        // 31: lockledger.v1.ReleaseRequest
-	(*ReleaseResponse)(nil),       // 32: lockledger.v1.ReleaseResponse
-	(*RenewRequest)(nil),          // 33: lockledger.v1.RenewRequest
-	(*RenewResponse)(nil),         // 34: lockledger.v1.RenewResponse
-	(*WatchRequest)(nil),          // 35: lockledger.v1.WatchRequest
-	(*WatchResponse)(nil),         // 36: lockledger.v1.WatchResponse
-	(*StampRequest)(nil),          // 37: lockledger.v1.StampRequest
-	(*StampResponse)(nil),         // 38: lockledger.v1.StampResponse
-	nil,                           // 39: lockledger.v1.AcquireResponse.RecordsEntry
-	nil,                           // 40: lockledger.v1.GetResponse.RecordsEntry
-	nil,                           // 41: lockledger.v1.ApplyResponse.RecordsEntry
-	(*timestamppb.Timestamp)(nil), // 42: google.protobuf.Timestamp
+	(*WatchRecordRequest)(nil),    // 15: lockledger.v1.WatchRecordRequest
+	(*WatchRecordResponse)(nil),   // 16: lockledger.v1.WatchRecordResponse
+	(*StatementRequest)(nil),      // 17: lockledger.v1.StatementRequest
+	(*StatementResponse)(nil),     // 18: lockledger.v1.StatementResponse
+	(*JobRequest)(nil),            // 19: lockledger.v1.JobRequest
+	(*JobResponse)(nil),           // 20: lockledger.v1.JobResponse
+	(*Booked)(nil),                // 21: lockledger.v1.Booked
+	(*Written)(nil),               // 22: lockledger.v1.Written
+	(*Value)(nil),                 // 23: lockledger.v1.Value
+	(*CommitRequest)(nil),         // 24: lockledger.v1.CommitRequest
+	(*Write)(nil),                 // 25: lockledger.v1.Write
+	(*CommitResponse)(nil),        // 26: lockledger.v1.CommitResponse
+	(*MarkDoneRequest)(nil),       // 27: lockledger.v1.MarkDoneRequest
+	(*MarkDoneResponse)(nil),      // 28: lockledger.v1.MarkDoneResponse
+	(*MarkFailedRequest)(nil),     // 29: lockledger.v1.MarkFailedRequest
+	(*MarkFailedResponse)(nil),    // 30: lockledger.v1.MarkFailedResponse
+	(*CallOffRequest)(nil),        // 31: lockledger.v1.CallOffRequest
+	(*CallOffResponse)(nil),       // 32: lockledger.v1.CallOffResponse
+	(*ReleaseRequest)(nil),        // 33: lockledger.v1.ReleaseRequest
+	(*ReleaseResponse)(nil),       // 34: lockledger.v1.ReleaseResponse
+	(*RenewRequest)(nil),          // 35: lockledger.v1.RenewRequest
+	(*RenewResponse)(nil),         // 36: lockledger.v1.RenewResponse
+	(*WatchRequest)(nil),          // 37: lockledger.v1.WatchRequest
+	(*WatchResponse)(nil),         // 38: lockledger.v1.WatchResponse
+	(*StampRequest)(nil),          // 39: lockledger.v1.StampRequest
+	(*StampResponse)(nil),         // 40: lockledger.v1.StampResponse
+	nil,                           // 41: lockledger.v1.AcquireResponse.RecordsEntry
+	nil,                           // 42: lockledger.v1.GetResponse.RecordsEntry
+	nil,                           // 43: lockledger.v1.ApplyResponse.RecordsEntry
+	(*timestamppb.Timestamp)(nil), // 44: google.protobuf.Timestamp
 }
 var file_lockledger_v1_agent_proto_depIdxs = []int32{
 	1,  // 0: lockledger.v1.AcquireRequest.first_tried:type_name -> lockledger.v1.Moment
-	42, // 1: lockledger.v1.AcquireRequest.issued:type_name -> google.protobuf.Timestamp
-	39, // 2: lockledger.v1.AcquireResponse.records:type_name -> lockledger.v1.AcquireResponse.RecordsEntry
-	40, // 3: lockledger.v1.GetResponse.records:type_name -> lockledger.v1.GetResponse.RecordsEntry
+	44, // 1: lockledger.v1.AcquireRequest.issued:type_name -> google.protobuf.Timestamp
+	41, // 2: lockledger.v1.AcquireResponse.records:type_name -> lockledger.v1.AcquireResponse.RecordsEntry
+	42, // 3: lockledger.v1.GetResponse.records:type_name -> lockledger.v1.GetResponse.RecordsEntry
 	7,  // 4: lockledger.v1.ApplyRequest.changes:type_name -> lockledger.v1.Change
 	1,  // 5: lockledger.v1.ApplyRequest.first_tried:type_name -> lockledger.v1.Moment
-	42, // 6: lockledger.v1.ApplyRequest.issued:type_name -> google.protobuf.Timestamp
-	41, // 7: lockledger.v1.ApplyResponse.records:type_name -> lockledger.v1.ApplyResponse.RecordsEntry
+	44, // 6: lockledger.v1.ApplyRequest.issued:type_name -> google.protobuf.Timestamp
+	43, // 7: lockledger.v1.ApplyResponse.records:type_name -> lockledger.v1.ApplyResponse.RecordsEntry
 	3,  // 8: lockledger.v1.Unmet.record:type_name -> lockledger.v1.Record
 	14, // 9: lockledger.v1.ChangesResponse.commits:type_name -> lockledger.v1.Committed
-	20, // 10: lockledger.v1.Committed.writes:type_name -> lockledger.v1.Written
-	42, // 11: lockledger.v1.StatementRequest.from_time:type_name -> google.protobuf.Timestamp
-	42, // 12: lockledger.v1.StatementRequest.to_time:type_name -> google.protobuf.Timestamp
-	19, // 13: lockledger.v1.StatementResponse.lines:type_name -> lockledger.v1.Booked
-	19, // 14: lockledger.v1.JobResponse.job:type_name -> lockledger.v1.Booked
-	19, // 15: lockledger.v1.JobResponse.earlier:type_name -> lockledger.v1.Booked
-	42, // 16: lockledger.v1.Booked.time:type_name -> google.protobuf.Timestamp
-	42, // 17: lockledger.v1.Booked.latest:type_name -> google.protobuf.Timestamp
-	14, // 18: lockledger.v1.Booked.commit:type_name -> lockledger.v1.Committed
-	21, // 19: lockledger.v1.Written.old:type_name -> lockledger.v1.Value
-	21, // 20: lockledger.v1.Written.new:type_name -> lockledger.v1.Value
-	23, // 21: lockledger.v1.CommitRequest.writes:type_name -> lockledger.v1.Write
-	1,  // 22: lockledger.v1.CallOffRequest.first_tried:type_name -> lockledger.v1.Moment
-	42, // 23: lockledger.v1.CallOffRequest.issued:type_name -> google.protobuf.Timestamp
-	3,  // 24: lockledger.v1.AcquireResponse.RecordsEntry.value:type_name -> lockledger.v1.Record
-	3,  // 25: lockledger.v1.GetResponse.RecordsEntry.value:type_name -> lockledger.v1.Record
-	3,  // 26: lockledger.v1.ApplyResponse.RecordsEntry.value:type_name -> lockledger.v1.Record
-	0,  // 27: lockledger.v1.Agent.Acquire:input_type -> lockledger.v1.AcquireRequest
-	4,  // 28: lockledger.v1.Agent.Get:input_type -> lockledger.v1.GetRequest
-	6,  // 29: lockledger.v1.Agent.Apply:input_type -> lockledger.v1.ApplyRequest
-	10, // 30: lockledger.v1.Agent.List:input_type -> lockledger.v1.ListRequest
-	12, // 31: lockledger.v1.Agent.Changes:input_type -> lockledger.v1.ChangesRequest
-	15, // 32: lockledger.v1.Agent.Statement:input_type -> lockledger.v1.StatementRequest
-	17, // 33: lockledger.v1.Agent.Job:input_type -> lockledger.v1.JobRequest
-	22, // 34: lockledger.v1.Agent.Commit:input_type -> lockledger.v1.CommitRequest
-	25, // 35: lockledger.v1.Agent.MarkDone:input_type -> lockledger.v1.MarkDoneRequest
-	27, // 36: lockledger.v1.Agent.MarkFailed:input_type -> lockledger.v1.MarkFailedRequest
-	29, // 37: lockledger.v1.Agent.CallOff:input_type -> lockledger.v1.CallOffRequest
-	31, // 38: lockledger.v1.Agent.Release:input_type -> lockledger.v1.ReleaseRequest
-	33, // 39: lockledger.v1.Agent.Renew:input_type -> lockledger.v1.RenewRequest
-	35, // 40: lockledger.v1.Agent.Watch:input_type -> lockledger.v1.WatchRequest
-	37, // 41: lockledger.v1.Agent.Stamp:input_type -> lockledger.v1.StampRequest
-	2,  // 42: lockledger.v1.Agent.Acquire:output_type -> lockledger.v1.AcquireResponse
-	5,  // 43: lockledger.v1.Agent.Get:output_type -> lockledger.v1.GetResponse
-	8,  // 44: lockledger.v1.Agent.Apply:output_type -> lockledger.v1.ApplyResponse
-	11, // 45: lockledger.v1.Agent.List:output_type -> lockledger.v1.ListResponse
-	13, // 46: lockledger.v1.Agent.Changes:output_type -> lockledger.v1.ChangesResponse
-	16, // 47: lockledger.v1.Agent.Statement:output_type -> lockledger.v1.StatementResponse
-	18, // 48: lockledger.v1.Agent.Job:output_type -> lockledger.v1.JobResponse
-	24, // 49: lockledger.v1.Agent.Commit:output_type -> lockledger.v1.CommitResponse
-	26, // 50: lockledger.v1.Agent.MarkDone:output_type -> lockledger.v1.MarkDoneResponse
-	28, // 51: lockledger.v1.Agent.MarkFailed:output_type -> lockledger.v1.MarkFailedResponse
-	30, // 52: lockledger.v1.Agent.CallOff:output_type -> lockledger.v1.CallOffResponse
-	32, // 53: lockledger.v1.Agent.Release:output_type -> lockledger.v1.ReleaseResponse
-	34, // 54: lockledger.v1.Agent.Renew:output_type -> lockledger.v1.RenewResponse
-	36, // 55: lockledger.v1.Agent.Watch:output_type -> lockledger.v1.WatchResponse
-	38, // 56: lockledger.v1.Agent.Stamp:output_type -> lockledger.v1.StampResponse
-	42, // [42:57] is the sub-list for method output_type
-	27, // [27:42] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	22, // 10: lockledger.v1.Committed.writes:type_name -> lockledger.v1.Written
+	22, // 11: lockledger.v1.WatchRecordResponse.write:type_name -> lockledger.v1.Written
+	44, // 12: lockledger.v1.StatementRequest.from_time:type_name -> google.protobuf.Timestamp
+	44, // 13: lockledger.v1.StatementRequest.to_time:type_name -> google.protobuf.Timestamp
+	21, // 14: lockledger.v1.StatementResponse.lines:type_name -> lockledger.v1.Booked
+	21, // 15: lockledger.v1.JobResponse.job:type_name -> lockledger.v1.Booked
+	21, // 16: lockledger.v1.JobResponse.earlier:type_name -> lockledger.v1.Booked
+	44, // 17: lockledger.v1.Booked.time:type_name -> google.protobuf.Timestamp
+	44, // 18: lockledger.v1.Booked.latest:type_name -> google.protobuf.Timestamp
+	14, // 19: lockledger.v1.Booked.commit:type_name -> lockledger.v1.Committed
+	23, // 20: lockledger.v1.Written.old:type_name -> lockledger.v1.Value
+	23, // 21: lockledger.v1.Written.new:type_name -> lockledger.v1.Value
+	25, // 22: lockledger.v1.CommitRequest.writes:type_name -> lockledger.v1.Write
+	1,  // 23: lockledger.v1.CallOffRequest.first_tried:type_name -> lockledger.v1.Moment
+	44, // 24: lockledger.v1.CallOffRequest.issued:type_name -> google.protobuf.Timestamp
+	3,  // 25: lockledger.v1.AcquireResponse.RecordsEntry.value:type_name -> lockledger.v1.Record
+	3,  // 26: lockledger.v1.GetResponse.RecordsEntry.value:type_name -> lockledger.v1.Record
+	3,  // 27: lockledger.v1.ApplyResponse.RecordsEntry.value:type_name -> lockledger.v1.Record
+	0,  // 28: lockledger.v1.Agent.Acquire:input_type -> lockledger.v1.AcquireRequest
+	4,  // 29: lockledger.v1.Agent.Get:input_type -> lockledger.v1.GetRequest
+	6,  // 30: lockledger.v1.Agent.Apply:input_type -> lockledger.v1.ApplyRequest
+	10, // 31: lockledger.v1.Agent.List:input_type -> lockledger.v1.ListRequest
+	12, // 32: lockledger.v1.Agent.Changes:input_type -> lockledger.v1.ChangesRequest
+	15, // 33: lockledger.v1.Agent.WatchRecord:input_type -> lockledger.v1.WatchRecordRequest
+	17, // 34: lockledger.v1.Agent.Statement:input_type -> lockledger.v1.StatementRequest
+	19, // 35: lockledger.v1.Agent.Job:input_type -> lockledger.v1.JobRequest
+	24, // 36: lockledger.v1.Agent.Commit:input_type -> lockledger.v1.CommitRequest
+	27, // 37: lockledger.v1.Agent.MarkDone:input_type -> lockledger.v1.MarkDoneRequest
+	29, // 38: lockledger.v1.Agent.MarkFailed:input_type -> lockledger.v1.MarkFailedRequest
+	31, // 39: lockledger.v1.Agent.CallOff:input_type -> lockledger.v1.CallOffRequest
+	33, // 40: lockledger.v1.Agent.Release:input_type -> lockledger.v1.ReleaseRequest
+	35, // 41: lockledger.v1.Agent.Renew:input_type -> lockledger.v1.RenewRequest
+	37, // 42: lockledger.v1.Agent.Watch:input_type -> lockledger.v1.WatchRequest
+	39, // 43: lockledger.v1.Agent.Stamp:input_type -> lockledger.v1.StampRequest
+	2,  // 44: lockledger.v1.Agent.Acquire:output_type -> lockledger.v1.AcquireResponse
+	5,  // 45: lockledger.v1.Agent.Get:output_type -> lockledger.v1.GetResponse
+	8,  // 46: lockledger.v1.Agent.Apply:output_type -> lockledger.v1.ApplyResponse
+	11, // 47: lockledger.v1.Agent.List:output_type -> lockledger.v1.ListResponse
+	13, // 48: lockledger.v1.Agent.Changes:output_type -> lockledger.v1.ChangesResponse
+	16, // 49: lockledger.v1.Agent.WatchRecord:output_type -> lockledger.v1.WatchRecordResponse
+	18, // 50: lockledger.v1.Agent.Statement:output_type -> lockledger.v1.StatementResponse
+	20, // 51: lockledger.v1.Agent.Job:output_type -> lockledger.v1.JobResponse
+	26, // 52: lockledger.v1.Agent.Commit:output_type -> lockledger.v1.CommitResponse
+	28, // 53: lockledger.v1.Agent.MarkDone:output_type -> lockledger.v1.MarkDoneResponse
+	30, // 54: lockledger.v1.Agent.MarkFailed:output_type -> lockledger.v1.MarkFailedResponse
+	32, // 55: lockledger.v1.Agent.CallOff:output_type -> lockledger.v1.CallOffResponse
+	34, // 56: lockledger.v1.Agent.Release:output_type -> lockledger.v1.ReleaseResponse
+	36, // 57: lockledger.v1.Agent.Renew:output_type -> lockledger.v1.RenewResponse
+	38, // 58: lockledger.v1.Agent.Watch:output_type -> lockledger.v1.WatchResponse
+	40, // 59: lockledger.v1.Agent.Stamp:output_type -> lockledger.v1.StampResponse
+	44, // [44:60] is the sub-list for method output_type
+	28, // [28:44] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_lockledger_v1_agent_proto_init() }
@@ -2932,23 +3052,24 @@ func file_lockledger_v1_agent_proto_init() {
 		(*Change_Delete)(nil),
 	}
 	file_lockledger_v1_agent_proto_msgTypes[8].OneofWrappers = []any{}
-	file_lockledger_v1_agent_proto_msgTypes[21].OneofWrappers = []any{
+	file_lockledger_v1_agent_proto_msgTypes[15].OneofWrappers = []any{}
+	file_lockledger_v1_agent_proto_msgTypes[23].OneofWrappers = []any{
 		(*Value_Bytes)(nil),
 		(*Value_Text)(nil),
 	}
-	file_lockledger_v1_agent_proto_msgTypes[23].OneofWrappers = []any{
+	file_lockledger_v1_agent_proto_msgTypes[25].OneofWrappers = []any{
 		(*Write_Bytes)(nil),
 		(*Write_Text)(nil),
 		(*Write_Delete)(nil),
 	}
-	file_lockledger_v1_agent_proto_msgTypes[24].OneofWrappers = []any{}
+	file_lockledger_v1_agent_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lockledger_v1_agent_proto_rawDesc), len(file_lockledger_v1_agent_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   42,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
