@@ -132,6 +132,34 @@ func TestOnlyAnEndingLetsABatchGoOn(t *testing.T) {
 	})
 }
 
+// A job that ran out of turn would be refused for good, so the last account shows whether any did.
+func TestABatchKeepsItsOrderWhileNodesDie(t *testing.T) {
+	const jobs = 20_000
+	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Shards: 1, Gateways: new(1), Agents: new(1)})
+	victims := map[string]*local.Node{"direct": b.cluster.Coordinators[0], "gateway": b.cluster.Gateways[0], "agent": b.cluster.Agents[0]}
+	watcher := b.open()
+	eachWay(b, func(way string, b *bank) {
+		b.apply(nil, lockledger.Add(way+"/0", 5))
+		var killing sync.WaitGroup
+		defer killing.Wait()
+		killing.Go(func() {
+			name := fmt.Sprint(way, "/", jobs/10)
+			for r, err := watcher.Peek(b.ctx, name); err == nil && r.Value(name) == nil; {
+				r, err = watcher.Peek(b.ctx, name)
+			}
+			if err := victims[way].Restart(); err != nil {
+				t.Error(err)
+			}
+		})
+		for _, err := b.Batch(b.ctx, relay(way, jobs)); err != nil; _, err = b.Batch(b.ctx, relay(way, jobs)) {
+			if t.Log(way, err); !errors.Is(err, lockledger.ErrUnknownOutcome) && !errors.Is(err, lockledger.ErrUnavailable) || b.ctx.Err() != nil {
+				t.Fatal(err)
+			}
+		}
+		b.has(fmt.Sprint(way, "/", jobs), "5")
+	})
+}
+
 // BenchmarkBatch times 10,000 dependent payments in one shard, and 200 in four.
 func BenchmarkBatch(outer *testing.B) {
 	for _, size := range []struct{ shards, jobs int }{{1, 10_000}, {4, 200}} {
