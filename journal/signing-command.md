@@ -28,3 +28,7 @@ The owner's key enrols workers, so it can move all the money, and it was a file.
 
 `pkcs11-tool` 0.23 fails on a message of over 1,024 bytes, since it then signs in parts, which Ed25519 cannot. Only a certificate with over about 200 bytes of prefixes is that long. The error gives the length.
 No cloud service was tried.
+
+## What is left
+
+A command saves as it signs. If the module refuses a later signature, no false file is left, but the rerun is rough: `init` and `restore` need another `--out`, and `members change` needs `--instead`. Signing everything first would mend both.
