@@ -126,6 +126,13 @@ func (c goCaller) read(ctx context.Context, o *Op) (result, error) {
 		r, err := c.Read(ctx, o.names()...)
 		return goResult{r}, err
 	}
+	if o.Kind == "peek" {
+		r, err := c.Peek(ctx, o.Keys[0].Name)
+		if err != nil {
+			return nil, err
+		}
+		return records{o.Keys[0].Name: {value: r.Value(o.Keys[0].Name), version: new(r.Version(o.Keys[0].Name))}}, nil
+	}
 	values, err := c.Get(ctx, o.names()...)
 	all := records{}
 	for i, v := range values {

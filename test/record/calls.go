@@ -30,7 +30,7 @@ func class(err error) string {
 		{"unknown", ll.ErrUnknownOutcome}, {"busy", ll.ErrBusy}, {"lost", ll.ErrLost}, {"unavailable", ll.ErrUnavailable},
 		{"toolarge", ll.ErrTooLarge}, {"full", ll.ErrFull}, {"denied", ll.ErrDenied}, {"already", ll.ErrAlreadyCommitted},
 		{"condition", ll.ErrCondition}, {"reused", ll.ErrIDReused}, {"calledoff", ll.ErrCalledOff}, {"failed", ll.ErrJobFailed},
-		{"tooold", ll.ErrTooOld}, {"gap", ll.ErrGap}, {"invalid", ll.ErrInvalid}, {"closed", ll.ErrClosed},
+		{"tooold", ll.ErrTooOld}, {"gap", ll.ErrGap}, {"skipped", ll.ErrSkipped}, {"invalid", ll.ErrInvalid}, {"closed", ll.ErrClosed},
 		{"ctx", context.Canceled}, {"ctx", context.DeadlineExceeded}, {"mine", errMine},
 	} {
 		if errors.Is(err, e.err) {
@@ -198,6 +198,10 @@ func (w *worker) apply(o *Op) {
 	ctx, cancel := w.begin(o)
 	defer cancel()
 	r, err := w.c.apply(ctx, o)
+	w.applied(o, r, err)
+}
+
+func (w *worker) applied(o *Op, r result, err error) {
 	if o.returned(err); err == nil {
 		if w.see(o, r); !o.Keys[0].Seen {
 			o.Err = "saved"

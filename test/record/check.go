@@ -239,9 +239,11 @@ func check(ops []*Op, events []event) *checker {
 		c.ledger(name, r)
 		c.order(name, r)
 		c.exclusion(name, r)
+		c.batchOrder(name, r)
 	}
 	c.earlyRuns()
 	c.feed()
+	c.watches()
 	c.freezes()
 	c.gets()
 	c.lists()

@@ -33,7 +33,7 @@ func (c *checker) errors() {
 			continue
 		}
 		switch c.counts["calls "+o.Kind]++; o.Kind {
-		case "run":
+		case "run", "watch":
 		case "evidence":
 			if o.How == "true" && !c.cheats() {
 				c.bad("an honest coordinator is convicted", "%v %s", o, o.Msg)
@@ -104,7 +104,7 @@ func (c *checker) step(s step) {
 	if c.hidden() && !c.victim(s.Op) && !s.timeIsUp() && !c.wasClosed(s) && s.MaxHold == 0 && oneOf(s.err, "lost unknown unavailable") && !c.mayBeUnproved(s) {
 		c.bad("a call fails in a fault that should be hidden", "%v", s)
 	}
-	if !s.Wrapped { // those have timers of their own
+	if !s.Wrapped && !s.inBatch() { // those have timers of their own
 		c.inTime(s)
 	}
 }
@@ -121,6 +121,8 @@ func (c *checker) hasCause(s step, e string) bool {
 		return true
 	case "ctx":
 		return s.timeIsUp() || c.mayBeRefused(s)
+	case "skipped":
+		return s.inBatch()
 	case "busy":
 		return s.call == "try"
 	case "closed":

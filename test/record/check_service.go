@@ -24,7 +24,7 @@ func (c *checker) places() {
 	}
 	for name, r := range c.records {
 		for _, u := range r.uses {
-			if !u.k.HasToken || u.Got-u.Call < 300*ms || c.shardsOf(u.Op)[0] != shardOf(name, c.shards) || u.Kind == "apply" && c.across(u.Op) || c.wasPaused(u.Op, u.Call, u.Call+200*ms) {
+			if !u.k.HasToken || u.inBatch() || u.Got-u.Call < 300*ms || c.shardsOf(u.Op)[0] != shardOf(name, c.shards) || u.Kind == "apply" && c.across(u.Op) || c.wasPaused(u.Op, u.Call, u.Call+200*ms) {
 				continue
 			}
 			if c.behindAgents(u.Op) && (!c.hidden() || c.staged("lies")) { // it may have moved, and joined the queue again
@@ -59,7 +59,7 @@ func (c *checker) quorum() {
 		case "quorum":
 			c.counts["times without a quorum"]++
 			for _, o := range c.ops {
-				if o.Call > from && o.Call < e.T && !oneOf(o.Kind, "open close stream upto broke refusal") && o.How != "past" {
+				if o.Call > from && o.Call < e.T && !oneOf(o.Kind, "open close stream upto broke refusal watch") && o.How != "past" {
 					c.counts["calls without a quorum"]++
 					if o.Err == "ctx" && o.Deadline-o.Call > 2500*ms && o.Got < e.T && o.Kind != "update" && !c.wasPaused(o, o.Call, o.Got) {
 						c.bad("an ended context in an outage is not ErrUnavailable", "%v %s", o, o.Msg)
@@ -103,7 +103,7 @@ func (c *checker) gaps() {
 	}
 	answers := map[flow][]int64{}
 	for _, o := range c.ops {
-		if len(o.Keys) > 0 && o.Keys[0].Name[0] != 'p' && o.Client != "sweep" && o.Kind != "run" && o.answered() && !c.across(o) {
+		if len(o.Keys) > 0 && o.Keys[0].Name[0] != 'p' && o.Client != "sweep" && !oneOf(o.Kind, "run watch") && o.answered() && !c.across(o) {
 			f := flow{o.process(), c.shardsOf(o)[0]}
 			answers[f] = append(answers[f], o.Got)
 		}

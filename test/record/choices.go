@@ -205,7 +205,7 @@ func (w *worker) plainApply() {
 		k.Act, k.raw, k.Sent = "put", []byte("v:"+o.ID), "v:"+o.ID
 	}
 	w.apply(o)
-	w.listOwn(o)
+	w.lookAgain(o)
 }
 
 // job delivers or calls off one of the jobs that all clients derive from the time: a new one, one of the last 25 s, or one that the
@@ -305,10 +305,19 @@ func (w *worker) reading(kind string) *Op {
 	return o
 }
 
-// listOwn lists a name that the call has just written: now and then, and always if its answer came after its deadline.
-func (w *worker) listOwn(o *Op) {
+func (w *worker) peek(name string) {
+	o := w.op("peek")
+	o.Keys = []Key{{Name: name}}
+	w.read(o)
+}
+
+// lookAgain peeks at what the call has just written, and lists it: now and then, and always if its answer came after its deadline.
+func (w *worker) lookAgain(o *Op) {
 	saved := o.applied() || o.How == "commit" && o.EndErr == "ok"
 	late := o.EndDeadline != 0 && o.EndDeadline < o.Ended || o.Kind == "apply" && o.Deadline != 0 && o.Deadline < o.Got
+	if saved && w.r.IntN(4) == 0 { // across shards, the write may still be on its way to the record
+		w.peek(o.Keys[w.r.IntN(len(o.Keys))].Name)
+	}
 	if o.Marker != "" && saved && (late || w.r.IntN(100) == 0) {
 		w.list(o.Marker)
 	}
@@ -329,7 +338,7 @@ func (w *worker) one() {
 		}
 		w.wanted(o)
 		w.acquire(o)
-		w.listOwn(o)
+		w.lookAgain(o)
 	case p < 27:
 		w.private()
 	case p < 42:
@@ -338,7 +347,11 @@ func (w *worker) one() {
 		w.update(o)
 	case p < 46:
 		w.read(w.reading("get"))
-	case p < 58:
+	case p < 52:
+		w.peek(w.reading("peek").Keys[0].Name)
+	case p < 53:
+		w.batch()
+	case p < 62:
 		w.read(w.reading("read"))
 	case p < 80:
 		w.plainApply()

@@ -303,6 +303,21 @@ func falsify(dir string) int {
 			return o.Err == "saved" && o.Once == "" && k.Act == "add" && k.Name[0] == 'a' && set(&k.Amount, k.Amount+1)
 		}},
 
+		{"a stale read", func(o *Op, k *Key) bool {
+			return o.Kind == "peek" && hot(k) && state(k, k.Ver-1) != nil && state(k, k.Ver).known < o.Call && set(&k.Val, state(k, k.Ver-1).val) && set(&k.Ver, k.Ver-1)
+		}},
+		{"batch runs out of order", func(o *Op, _ *Key) bool { // a batch's first job runs last
+			if !o.inBatch() {
+				return false
+			}
+			last := &o.Keys[len(o.Keys)-1]
+			return o.applied() && last.Ver == 1 && base.records[last.Name].final > 1 && set(&last.Ver, 1000)
+		}},
+
+		{"a watch repeats", func(o *Op, k *Key) bool {
+			return o.Kind == "watch" && o.Parent != "" && set(k, base.byID[o.Parent].Keys[0])
+		}},
+
 		// Freezes.
 		{"frozen cluster serves", func(o *Op, _ *Key) bool { return o.applied() && frozen(o.Call-1, o.Got+1) }},
 		{"frozen cluster serves", func(o *Op, _ *Key) bool { return o.holds() && o.Valid > o.Got+ms && frozen(o.Valid-2, o.Valid-1) }},

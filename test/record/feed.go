@@ -177,6 +177,13 @@ func follow(args []string) {
 			}
 		}
 	})
+	for range 12 {
+		wg.Go(func() {
+			for ; running.Err() == nil; time.Sleep(100 * time.Millisecond) {
+				l.watch(running, c, fmt.Sprintf("%c/%d/{t%d}", "ar"[rand.IntN(2)], rand.IntN(3)*rand.IntN(10), rand.IntN(10)))
+			}
+		})
+	}
 	for n := 0; n < 3 && *book != ""; n++ {
 		wg.Go(func() {
 			for ; running.Err() == nil; time.Sleep(rand.N(100 * time.Millisecond)) {

@@ -21,7 +21,7 @@ import (
 // puppet makes calls through a program in another language, of those in puppets/. Each line between them begins with its call's number.
 // A word that is absent is "-", and a value begins with "=".
 //
-//	read|calloff|acquire|try|update|apply TIMEOUT-MS ID ISSUED RECORD...
+//	read|peek|calloff|acquire|try|update|apply TIMEOUT-MS ID ISSUED RECORD...
 //
 // A record is NAME to read, sNAME or xNAME to lock, and NAME,ACTION,ARGUMENT,FLOOR,IF-VERSION,IF-EXISTS to change. The answers are:
 //
@@ -151,7 +151,7 @@ func (p *puppet) update(_ context.Context, o *Op, job func(view) error) error {
 }
 
 func (p *puppet) read(_ context.Context, o *Op) (result, error) {
-	t, answer := p.begin(o, "read", o.names())
+	t, answer := p.begin(o, strings.Replace(o.Kind, "get", "read", 1), o.names())
 	return t, t.take(answer)
 }
 

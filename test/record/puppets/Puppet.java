@@ -70,6 +70,10 @@ final class Puppet implements Runnable {
       case "read" -> {
         return shown(agent.read(records.toArray(String[]::new))::get);
       }
+      case "peek" -> {
+        Found found = agent.peek(records.get(0));
+        return found.version() + ",-," + (found.text() == null ? "-" : "=" + found.text());
+      }
       case "apply" -> {
         Change[] changes = records.stream().map(Puppet::changeOf).toArray(Change[]::new);
         Map<String, Found> left = once == null ? agent.apply(changes) : agent.apply(once, changes);

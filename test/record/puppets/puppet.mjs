@@ -47,6 +47,9 @@ async function make(number, [verb, timeout, once, issued, ...records]) {
 
   if (verb === "read") {
     return (await agent.read(records, signal)).map(({ version, text }) => shown(version, "-", text));
+  } else if (verb === "peek") {
+    const { version, text } = await agent.peek(records[0], signal);
+    return [shown(version, "-", text)];
   } else if (verb === "apply") {
     const changes = records.map(changeOf);
     const values = await agent.apply(changes, id.once && id, undefined, signal);

@@ -56,6 +56,9 @@ class Call:
     def make(self) -> list[str]:
         if self.verb == "read":
             return [shown(record.version, "-", record.text) for record in agent.read(self.records, self.timeout)]
+        if self.verb == "peek":
+            record = agent.peek(self.records[0], self.timeout)
+            return [shown(record.version, "-", record.text)]
         if self.verb == "apply":
             changes = [change_of(word) for word in self.records]
             values = agent.apply(changes, timeout=self.timeout, **self.id)
