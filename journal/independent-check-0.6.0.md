@@ -108,10 +108,13 @@ Another tester, who also wrote no feature, did this on four cores of a crowded m
 | finding | how | outcome |
 |---|---|---|
 | Workers stayed with an agent whose own key had expired or been revoked. All their calls failed for good, in words that blamed their own profiles. | A script | Fixed by 95dfc3b5. The script passes, also for a renewal. |
-| The manual said that an exhibit's CERTIFIED is when a majority had signed. Its lower end holds only for the witnesses that are heard. | Reading | Reported to the author. |
-| A lying agent can hide that a job which is called off may have run. The table of what needs an honest agent lacked that. | Reading | Reported to the author. |
-| With one witness down, an export of a past moment left out writes that were acknowledged 19 ms before it. Their dates are ranges of 100 ms, which the guide did not say. | The record | Reported to the author. |
+| The manual said that an exhibit's CERTIFIED is when a majority had signed. Its lower end holds only for the witnesses that are heard. | Reading | The manual now says so. |
+| A lying agent can hide that a job which is called off may have run. The table of what needs an honest agent lacked that. | Reading | The table now has it. |
+| With one witness down, an export of a past moment left out writes that were acknowledged 19 ms before it. Their dates are ranges of 100 ms, which the guide did not say. | The record | The guide now says so. |
 | An old worker behind an agent got `ErrUnavailable` when the rules rose, where the manual says `ErrDenied`. | The record | Reported to the author. |
+| The guide called a statement's ids proved, but its maker can leave one out. | Reading | The guide and `verify` now say so. |
+| If a payer died between its two shards, a statement failed for half a minute after the transfer was finished, and named the wrong cause. | A script | Fixed, by its author's word. |
+| `batch` said to run the same file again after errors that would come again, and gave a parser's words for JSON that is not one object a line. | A script | Reported to the author. |
 
 ### The recorder joins the project
 
@@ -127,6 +130,8 @@ It gained these:
   One id is then delivered from all four, and every rule about values, order and ids applies to them.
 - **Exports of past moments,** from an archive that is killed during the run. Each must have every write that was acknowledged 100 ms before its moment, and none that was sent after it.
 - **Statements and jobs,** from a book whose keeper is killed. A statement is held to the feed's rules, and must end with the value of an export at its end. Each answer's file must verify.
+- **The served book.** Readers ask for statements up to the present all through the run, and each must have all that was acknowledged before it, or fail.
+- **`Peek`,** in all four languages, also straight after a commit. **`Batch`,** in Go: each job writes its place into the batch's own record, which shows their order. **`Watch`:** its last value must be the present one.
 - **Backups** during the faults. Three of each run are restored, and must have all that was acknowledged before they began, and no half commit.
 - **Netting jobs** of 300 to 16,300 records.
 - **Upgrades.** Each start picks this release or the next at random. The rules are then raised while some nodes and clients are still old.
@@ -136,6 +141,8 @@ These alarms were looked at, and then excused:
 - A waiter behind an agent loses its place when it moves. Places are still checked in runs whose faults spare the agents.
 - A try that has moved is `unavailable` at once, as the manual now says.
 - A few netting jobs that wait fill their stream's share of an agent, and its other calls are then refused.
+- A line of a statement that is marked as partial may lack its id.
+- A node that has been removed stops when the rules rise beyond its program.
 - A lying agent can fail a read with a code that matches no error of the client.
 
 ### Keys behind an agent
@@ -147,6 +154,8 @@ Narrowing, widening, expiry, renewal and revocation then did what the manual say
 
 - **Claims** over four periods of an archive from a run with all faults are byte for byte those that the program made before it could add hours up. No hour was counted by a keeper, since that takes over an hour.
 - **The book** gave the same 14 statements as a replay. With most of the log lost in gaps, statements named the gaps and failed, and each of eight jobs that lacked a shard's writes was marked as partial.
+- **The faster steps of the replay.** Clusters of the programs from before and after them each logged 36,000 batches of nine workloads, and each program verified the other's archive.
+- **`batch`** was killed or interrupted 25 times in a file of 6,000 payments that each spend the one before. All were then done, once.
 - **A signing command** was made to fail, and to kill its caller, at each signature of `enrol`, `members change`, `revoke`, `freeze`, `restore` and `init`. None crashed or left a false file.
   After a late failure, `members change` needs `--instead`, and the last two need another `--out`.
 
@@ -166,3 +175,10 @@ Each had failed on a build in between, with no cause found. Other seeds show no 
 - `TestBusyClientsThatAllHoldLocksOutlastAnOverloadedGateway`, with 64 workers: 16 other seeds lost no lock in 112,000 jobs.
 - `TestLateOffersGainACheatNothing`: in eight sets of seeds for each of its six cases, no read passed the bound. The cheat's mean gain was 0.98 to 1.07 times the control's, and the test allows 1.10.
   So a change that shuffles the seeds can fail the case of 10 ms by chance, though seldom. With a tolerance of 1 ms the cheat gains 3% on average, which is 12 µs.
+
+### What the second check could not see
+
+- The book's thinning after two days, and a claim from hours that a keeper has counted.
+- `Batch` and `Watch` in other languages than Go, and an upgrade with those.
+- A disk that ignores a flush, and the brief's load: the record makes about 1,000 calls a second.
+- Credits across shards, which are only modelled.
