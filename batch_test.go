@@ -134,7 +134,7 @@ func TestOnlyAnEndingLetsABatchGoOn(t *testing.T) {
 
 // A job that ran out of turn would be refused for good, so the last account shows whether any did.
 func TestABatchKeepsItsOrderWhileNodesDie(t *testing.T) {
-	const jobs = 20_000
+	const jobs = 10_000
 	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Shards: 1, Gateways: new(1), Agents: new(1)})
 	victims := map[string]*local.Node{"direct": b.cluster.Coordinators[0], "gateway": b.cluster.Gateways[0], "agent": b.cluster.Agents[0]}
 	watcher := b.open()

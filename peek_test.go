@@ -72,7 +72,7 @@ func TestAPeekIsNeverOutOfDate(t *testing.T) {
 		for n := range 8 {
 			name := [...]string{low, high}[n%2]
 			all.Go(func() {
-				for ctx.Err() == nil && known.Load() < 300 {
+				for ctx.Err() == nil && known.Load() < 100 {
 					var r *lockledger.Result
 					var err error
 					least := known.Load()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -21,7 +22,7 @@ func init() {
 		detail: "Each line is one job, in the JSON of the agent's Apply. If a line is wrong, no job runs. " +
 			"It prints each job's id with done, repeat, refused, called-off, failed, skipped, unknown or error. A job that a condition refuses does not stop the later ones.\n\n" +
 			"Exits with 0 if every job is done, now or before, and with 65 if the others are refused, called off or failed. " +
-			"After 74 it has stopped part of the way: run the same file again.",
+			"After 74 it has stopped part of the way: run the file again, once you have mended any line that it blames.",
 		example: `echo '{"once": "pay-1", "issued": "2027-01-05T09:00:00Z", "changes": [{"name": "a", "add": -5, "atLeast": 0}, {"name": "b", "add": 5}]}' >payments.jsonl
 lockledger batch --profile cluster/worker payments.jsonl`,
 	})
@@ -57,7 +58,9 @@ func readJobs(in io.Reader) (jobs []*batchJob, _ error) {
 			continue
 		}
 		job, err := agent.ReadJob(line)
-		if err != nil {
+		if err != nil && (!json.Valid(line) || bytes.TrimSpace(line)[0] != '{') {
+			return nil, fmt.Errorf("line %d: %w; each line must be one whole JSON object", n+1, err)
+		} else if err != nil {
 			return nil, fmt.Errorf("line %d: %w", n+1, err)
 		}
 		jobs = append(jobs, &batchJob{Line: n + 1, Once: job.ID, job: job, outcome: lockledger.Outcome{Err: lockledger.ErrSkipped}})
@@ -129,6 +132,8 @@ func (c *batchCommand) Run(ctx context.Context) error {
 	}
 	printed := reportWrite(func() error { return c.report(jobs, func() { printBatch(jobs) }) })
 	switch others := len(jobs) - counts["done"] - counts["repeat"]; {
+	case errors.Is(stop, lockledger.ErrIDReused) || errors.Is(stop, lockledger.ErrInvalid) || errors.Is(stop, lockledger.ErrTooOld) || errors.Is(stop, lockledger.ErrTooLarge):
+		return exitWith(exitMaybeSaved, fmt.Errorf("%w; the jobs before it have ended, so mend that line and run the file again", stop))
 	case err != nil:
 		return exitWith(exitMaybeSaved, fmt.Errorf("%w; the jobs before it have ended, so run the same file again", cmp.Or(stop, err)))
 	case others > 0 && stdout.failed.Load() == nil:
