@@ -29,6 +29,10 @@ No checkpoint has the index, so nothing that is stored has changed.
 | 40 million | 920 to 1,130; 520 to 630 | 150 to 195; 300 | 0.35 to 0.42; 0.42 |
 | 200 million | 4,610; 600 | 195; 410 | 2.2; not timed again |
 
+**A day's 950 million take 0.61 to 0.64 µs,** in three runs. That was an index of their size, as full as it gets, with made-up cells and no ids behind them. `BenchmarkFindID` with all 45 GB did not finish in the 55 s that we gave it on a larger machine.
+
+**The price is a pause.** At that size a shelf takes 5.4 to 5.9 ms to rebuild, and its batch waits. By arithmetic, at 11,000 ids a second all shelves come due within about 12 minutes, once in nine hours, which is six pauses a second. With an hour's ids a pause is a 24th as long. More shelves would shorten it.
+
 Adding is dearer by itself, since it is a miss on a small page. In a batch the look-up has just fetched that line.
 A recorded log of `Get` and `Apply`, half of them transfers with an id, replays in 0.93 of the time, though it has only 300,000 ids. An hour's ids take 43 bytes each, where they took 40.
 

@@ -67,6 +67,35 @@ These are recorded logs on the crowded machine. Each figure is the time after th
 | "Hash a group's ids together, and each once" | | 1.00 | `Apply` with ids 0.94 |
 | "Fetch the places of a group's new lone tickets, …" | 0.96 | 0.99 | 1,000 clients 0.99 |
 
+## In a cluster
+
+Each witness ran one of five commits, and the leader the last. The first run compares nothing between clusters, since the host took 1.6 cores; the others had 0.37 and 0.24.
+
+| µs a grant, up to the commit | at 120,000 | in the burst | flat out |
+|---|---|---|---|
+| "Keep a busy session's ring …" | 3.09, 2.50, 2.67 | 1.65, 1.62, 1.66 | 1.56, 1.45, 1.37 |
+| "Copy hashes and entries without calls, …" | 2.52, 2.39, 2.67 | 1.64, 1.61, 1.69 | 1.54, 1.39, 1.33 |
+| "Take runs of plain operations …" | 2.98, 2.27, 2.37 | 1.48, 1.46, 1.48 | 1.37, 1.32, 1.22 |
+| "Hash entries where they lie" | 2.02, 2.52, 2.33 | 1.54, 1.45, 1.53 | 1.31, 1.25, 1.27 |
+| the last | 1.86, 2.06, 2.46 | **1.40, 1.41, 1.41** | 1.25, 1.23, 1.14 |
+| the leader, which notes no feed | 2.11, 2.01, 2.26 | 1.36, 1.25, 1.27 | 1.20, 1.13, 1.10 |
+
+So a witness went from 1.70 to 1.41 µs, and **the aim of 1.15 is missed.** A third fewer instructions took off a seventh of the time, so the second guess was only half of the cause. Copying without calls and hashing in place gained nothing here by themselves.
+
+The two quiet runs had burst p99s of 32 and 37 ms and p99.9s of 137 and 590, and carried 604,000 and 652,000 flat out. Four of their five witnesses ran earlier commits, and the floor did not run, so those say little of the whole.
+
+| other loads on a million records or fewer, a witness before and after the last eight commits | at 120,000 | in the burst | flat out |
+|---|---|---|---|
+| `half-transfers` with Zipf 0.3, the mean of three runs | 2.74, 2.49 | 1.86, 1.68 | 1.97, 1.73 |
+| `only-writes` | 3.24, 2.81 | | 2.25, 2.14 |
+| `warm-records` | 2.87, 2.48 | | 2.84, 2.68 |
+| `many-records` | 2.02, 1.81 | | 1.88, 1.68 |
+| `netting` | 1.86, 1.54 | | 1.74, 1.62 |
+| `uneven-values` | 2.71, 2.38 | | 1.86, 1.68 |
+| `apply-harborline` | 1.82, 1.49 | | 0.78, 0.65 |
+
+All but the first ran once. `half-transfers` had p99s of 21, 19 and 18 ms at 120,000, and 45, 43 and 60 in the burst, with two of five witnesses on the last commit.
+
 ## What lost
 
 These were a few lines each in a trial build.
@@ -90,5 +119,6 @@ These were a few lines each in a trial build.
 ## Wrong guesses
 
 - That the burst's replay was twice as slow as the one flat out. That figure did not repeat.
+- That `TestAgreesWithNaiveReference` had found a fault of ours at seed 45. It failed before these changes too: the reference lacked a rule of evictions.
 - That the fetch ahead could overlap with hashing. It lost for the third time.
 - That the random tests would cover plain steps. The first version wanted a value beside its record, and a table's first runs have no room for one. So it ran in no test, and in no small shard.

@@ -15,7 +15,7 @@ type idIndex struct {
 	swept   int // see shrink
 }
 
-// With a thousand million ids, rebuilding one of so many takes about 2 ms.
+// With a thousand million ids, rebuilding one of so many takes about 5 ms.
 const shelves = 1 << 12
 
 // shelf is open addressing with linear probing.
