@@ -384,6 +384,7 @@ func TestATryThatMovesIsNotToldBusyByItself(t *testing.T) {
 	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Agents: new(1)})
 	agent := b.falseAgent(b.cluster.Profile())
 	w := b.through([]string{agent.Address()}, lockledger.WithLease(time.Minute))
+	defer b.cluster.Agents[0].Kill() // a stop would wait for the first attempt's hold
 	agent.Tell(falseagent.Fault(func(stream.Kind) {}, sync.OnceFunc(agent.HangUp), stream.Acquire))
 	if _, err := w.TryAcquire(b.ctx, lockledger.Exclusive("free")); !errors.Is(err, lockledger.ErrUnavailable) || errors.Is(err, lockledger.ErrBusy) {
 		t.Errorf("a try of a free record gives %v", err)

@@ -64,3 +64,33 @@ Huge pages for both heaps saved 4 to 7% of the agent's time and 5 to 13% of the 
 
 `scripts/agent-slice` timed the first of 16 parts, which got 46 to 62% of its burst either way. **That part has the hottest record.** Its queue grows in the burst, and soon holds all 1,563 workers of the part, where the whole job has 25,000.
 With direct clients only, the first three parts got 18,900, 22,900 and 24,500 of 25,000, and the others all of it. The script now times the eighth part, and has the main job's 3 million records in place of one.
+
+| the eighth part | cores that the host took | p99 at the peak | served of 25,000 in the burst | µs a grant in its load, at the peak and in the burst |
+|---|---|---|---|---|
+| through an agent | 0.07 | 55 | 20,200 | 251, 162 |
+| direct | 0.35 | 36 | 24,700 | 90, 33 |
+| through an agent | 1.1 | 69 | 19,400 | 254, 165 |
+| direct | 0.41 | 30 | 24,900 | 91, 34 |
+
+Both targets are still missed. The slice's workers alone take 3.3 cores in the burst, of a machine that the main job already fills, and the first parts then lose a tenth too.
+
+## Python, Node and Java
+
+One agent, the cluster and the workers shared the 32 cores. Each figure is one run of 4 s, with 500,000 accounts, or 200,000 with proofs. No balance was wrong.
+
+| processes × tasks | cores that the host took | thousands of grants a second | the workers' µs for each | a transfer's p50, p99 |
+|---|---|---|---|---|
+| Python, 8 × 400 | 0.8 | 92 | 76 | 32, 60 |
+| 12 × 400 | 1.5 | 101 | 80 | 35, 138 |
+| 16 × 300 | 0.4 | 119 | 79 | 31, 139 |
+| Node, 6 × 600 | 0.5 | 119 | 44 | 26, 72 |
+| 10 × 400 | 0.0 | 125 | 50 | 26, 89 |
+| Python with proofs, 16 × 100 | 0.5 | 41 | 326 | 34, 86 |
+| Node with proofs, 16 × 100 | 0.3 | 33 | 475 | 40, 120 |
+| Java, 2,000 threads | 1.1 | 16 | 721 | 107, 227 |
+
+The packages without proofs are as they were. The gain over [61,000 and 69,000](packages-on-the-stream.md#speed-the-target-was-missed) comes from more processes and the mended benchmark.
+
+Node's checks got cheaper, from 278 µs to 182 on one core of a crowded machine: hashes in one call and numbers read in place gave 234, under the profiler, and integers that skip hex and nonces drawn in lots the rest.
+Python's profile is flat, and one `struct` call for a path gained nothing that showed. At over 300 µs a proof, neither reaches 150,000 on 32 cores.
+On that crowded core, a read of 16 records in one call, which `--per-read` gives, cut a grant to 56 µs in Python and 121 in Node with proofs, and to 9 in Python without.

@@ -40,4 +40,4 @@ An `Apply` in one shard may also run as an acquire and a commit. My first versio
 
 ## Still open
 
-- [The slice](figures-0.6.0.md#the-slice) misses both of its targets.
+- [The slice](many-links.md#the-slice) misses both of its targets.
