@@ -19,6 +19,10 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [What belongs in the witness](witness-parts.md)
 - [A second verifier, from the specification alone](second-verifier.md)
 - [Test vectors are built by hand, and fixtures by real nodes](test-vectors.md)
+- [Requests of 16,384 records](netting.md)
+- [Batches](batches.md)
+- [Peek](peek.md)
+- [The owner's key behind a command](signing-command.md)
 
 ## Cheating and evidence
 
@@ -36,6 +40,7 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [A leader that logs few certificates](rare-certificates.md)
 - [A client's signer is its identity](client-identity.md)
 - [A revocation names its successors](revocation-successors.md)
+- [A write that waits for the window gets no place](places-beyond-the-window.md)
 
 ## Failover and recovery
 
@@ -50,6 +55,7 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [What a node does when it is told to stop](stopping.md)
 - [Starting sooner after a power loss](starting-sooner.md)
 - [Plain checkpoint files, not Pebble](storage.md)
+- [Losing a region](regions.md)
 
 ## Transfers across shards
 
@@ -57,6 +63,7 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [Asking all shards at once](all-shards-at-once.md)
 - [Freeing a dead worker's pins](orphans.md)
 - [Pins reserve what they add](pin-reservations.md)
+- [A fee account that several shards credit](credits-across-shards.md)
 
 ## Jobs that may be repeated
 
@@ -64,6 +71,7 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [The clock behind the retention](retention-clock.md)
 - [Dated `Once` ids](dated-ids.md)
 - [The client stops guessing about `Once` ids](client-ids.md)
+- [Finding a spent id with one look](ids-in-one-look.md)
 
 ## Memory, links and overload
 
@@ -89,6 +97,7 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [A node and its surroundings](surroundings.md)
 - [The index behind `List`](name-index.md)
 - [Telling a pause from a queue, and a backlog from an overload](overload-door.md)
+- [Full servers spent a third of their time on frames](overload-fewer-frames.md)
 
 ## The agent, the wrappers and the commands
 
@@ -109,6 +118,7 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [An unchanged Go program behind agents](workers-in-go.md)
 - [Python and TypeScript on the stream](packages-on-the-stream.md)
 - [Import keeps its values on disk](import-memory.md)
+- [What 25,000 links cost, and where their tail came from](many-links.md)
 
 ## Backups, restores and upgrades
 
@@ -126,6 +136,8 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [Freezing what rules 4 did](fixture-of-rules-4.md)
 - [The cluster file names its rules](rules-in-the-file.md)
 - [One release at a time](one-release.md)
+- [Upgrades while the cluster serves](rolling-upgrades.md)
+- [A backup's ledger needs no values](backup-in-outline.md)
 
 ## Watching and auditing
 
@@ -141,6 +153,12 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [What a claim holds, and which delays are the bank's own](claim.md)
 - [Charging the provider only with what is shown to be its own](burden-of-proof.md)
 - [Workers time their own replies](reply-times.md)
+- [An export as of a past moment](past-exports.md)
+- [Claims that add up](claims-that-add-up.md)
+- [The book](the-book.md)
+- [Serving the book](serving-the-book.md)
+- [A smaller archive](smaller-archives.md)
+- [Watchers](watchers.md)
 
 ## Speed
 
@@ -179,6 +197,9 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [The round's small levers](round-levers.md)
 - [Checkpoints that cost a burst nothing](checkpoints-in-a-burst.md)
 - [The replay, one sync and checkpoints together: every run](figures-0.6.0.md)
+- [Why the replay is slow in a burst](replay-in-a-burst.md)
+- [Where the slow moments came from](slow-moments.md)
+- [Sweeping the relays, which lost](sweeping-relays.md)
 
 ## Measurements
 
@@ -195,6 +216,7 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [Format 2 beside 5eb5092: every run](format-2-runs.md)
 - [What the fixes of rules 2 cost](rules-2-cost.md)
 - [Figures that the manual used to give](side-figures.md)
+- [Workers behind agents, on separate machines](agents-on-separate-machines.md)
 
 ## Tests, reviews and the manual
 
