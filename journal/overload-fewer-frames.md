@@ -25,6 +25,20 @@ Fewer frames and fewer batches do not add up, so the leader stays as it is. Long
 
 The queue is taken from the shortest of the last three rounds, so a needed witness's pauses do not slow the frames. By the mean round the simulator's thin links carried still more, but by arithmetic a stuttering witness would then get one frame in each 50 ms that it runs.
 
+A second series had the finished refusals, and two runs of each. These are the shares after the first 2 s. The commit "Time the frames that follow deliveries, part by part" has its switches.
+
+| frames in a queue's time | 3 witnesses, 250 ms | 5 witnesses, 250 ms | 3 witnesses, 5 s |
+|---|---|---|---|
+| four, as it was | 80, 70 | 66, 83 | 93, 81 |
+| two | 94, 78 | 72, 95 | 76, 109 |
+| **1.4** | 63, 151 | 115, 116 | 136, 149 |
+
+So we kept one and a half. One run of the six was worse than any other, and we do not know why. Shares over 100% are possible since the patient workers' frames are small too.
+The first 2 s had 20 to 104%, against 19 to 83%.
+
+Two frames did cost the scenario `stutter-witness` at 50,000 a second: 98% succeeded, against 99% before and 100% with only that rule off, and 3,673 calls of its other load failed, against 173 and 107.
+Pauses fill the window, but leave few requests behind it. So the rule now needs failing calls, or a window's worth of them unsent.
+
 ## Refusals begin sooner
 
 No call was refused until one had given up unsent, so with 250 ms the servers first worked for a third of a second on requests that could not finish.
@@ -58,6 +72,13 @@ While calls are failing, a commit with less than two rounds left is now taken ba
 
 So the row stays. Such a program needs a bound on its goroutines, or its locks in another process.
 
+## Behind an agent
+
+It is not cured there. With the nodes on one core, an agent on two and its Go workers on five, three times the peak collapsed: 0 to 1% was served with 250 ms, and up to 9 of 16 idle holders lost their locks. With 5 s it was 21% before these changes and 60% after.
+The workers' cores were nearly full and the nodes' half idle. A worker behind an agent has no window or door of its own: each call is sent, and each that gives up costs a message and a timer more.
+It cannot refuse by its open calls, since it cannot tell a wait for a lock from one for the link. The round trip of a stamp on its stream would tell them apart. That is not built.
+
 ## What is left
 
-On thin links with short deadlines, about one seed in thirty falls to half of the peak for seconds, before and after these changes. The leader's links to the witnesses are then full of copies of frames that it had left out of its batches. We did not find why those witnesses lack them.
+- The first 2 s of an overload with short deadlines still lose about half of the peak, since new clients start with windows of 1,024.
+- A collapse on thin links had [a cause of its own](bugs/own-relays-pass-for-a-longer-path.md).

@@ -9,8 +9,6 @@ const (
 	// the callers that a delivery wakes. Without deliveries, so many leave in a round. See journal/frames-in-step.md.
 	smallFrame    = 8 << 10
 	smallPerRound = 4
-	// Servers that are full serve more, the fewer frames they get. So a saturated session sends only this many in the time that one queues.
-	saturatedPerQueue = 2
 	// In pacing, a write, or a release that others wait for, counts as this many operations: each keeps a record from everybody.
 	pressingWeight = 8
 )
@@ -39,6 +37,12 @@ func (s *Session) gather() time.Duration {
 func (s *Session) awaitsCompany() bool {
 	o := &s.outbox
 	return len(s.frames) > 0 && len(o.buf) < smallFrame && !o.handOff && !o.wave.over()
+}
+
+// overloadsServers reports whether the servers are full, and far more is asked of them. A witness's pauses fill the window too, but leave little behind it.
+func (s *Session) overloadsServers() bool {
+	o := &s.outbox
+	return o.saturated && (s.sheds() || o.waiting() >= o.window.size)
 }
 
 // due is when the pacer lets the next frame leave, if it does.
@@ -70,8 +74,9 @@ func (s *Session) due() (time.Duration, bool) {
 	if len(o.requests[writes]) == 0 {
 		due = max(due, s.behindGateway())
 	}
-	if o.saturated && len(s.frames) > 0 && !o.urgent {
-		due = max(due, o.pacer.Last()+(min(o.pacer.Round(), s.rounds.lasting())-o.pacer.Path())/saturatedPerQueue)
+	if s.overloadsServers() && len(s.frames) > 0 && !o.urgent {
+		// Full servers serve more, the fewer frames they get. So three leave in twice the time that one queues.
+		due = max(due, o.pacer.Last()+(min(o.pacer.Round(), s.rounds.lasting())-o.pacer.Path())*2/3)
 	}
 	if o.crowded && s.rounds.long(2*o.pacer.Round()) {
 		// The grants that have just made room will soon be released. Those releases would otherwise need a frame of their own, and wait for its turn.

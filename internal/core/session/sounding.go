@@ -11,10 +11,12 @@ import (
 // one. A greeting to the witnesses passes no leader's queue, so its round trip tells the two apart.
 
 type sounding struct {
-	open bool          // a greeting is out
-	slow bool          // the last was. It takes two in a row, since a pause can delay one.
-	base time.Duration // the rounds', before those
-	size int           // the window's, likewise
+	open bool // a greeting is out
+	// queued says that it has left behind the session's own relays, and so shows no longer path however slow it is.
+	queued bool
+	slow   bool          // the last was. It takes two in a row, since a pause can delay one.
+	base   time.Duration // the rounds', before those
+	size   int           // the window's, likewise
 	// former is the base from before the window last started afresh. Witnesses that are short of cores answer slowly too, but not always.
 	former time.Duration
 }
@@ -29,9 +31,20 @@ func (s *Session) sound(round time.Duration) {
 		if d.slow = d.slow && s.now-s.relays.askedAt < 4*round; !d.slow {
 			d.base, d.size = s.rounds.base, o.window.size
 		}
-		d.open = true
+		d.open, d.queued = true, s.relaysQueue()
 		s.ask(s.hello())
 	}
+}
+
+// relaysQueue reports whether so many links to witnesses have a backlog that no majority can answer promptly.
+func (s *Session) relaysQueue() bool {
+	free := 0
+	for _, w := range s.relays.witnesses {
+		if !s.env.Backlogged(w.Peer) {
+			free++
+		}
+	}
+	return free < s.file.Shards[s.Shard].Quorum()
 }
 
 // sounded is told how long f+1 witnesses took to answer. If that is longer than a whole round used to be, the path has
@@ -47,7 +60,7 @@ func (s *Session) sounded(trip time.Duration) {
 		o.pacer.Moved(s.rounds.base)
 		d.former = 0
 	}
-	slow := trip > d.base+core.UsualJitter && 3*trip > d.base+longRound
+	slow := !d.queued && trip > d.base+core.UsualJitter && 3*trip > d.base+longRound
 	if slow && d.slow {
 		d.former = cmp.Or(d.former, d.base)
 		if s.sheds() {

@@ -222,6 +222,22 @@ func TestCommitsThatAreTooLateKeepNoOthersFromTheLink(t *testing.T) {
 	}
 }
 
+// One client's relays fill its own links. If it takes that for a longer path, it opens its window, and the leader's copies of its frames shut the others out.
+func TestAClientThatFillsItsOwnLinksCrowdsOutNoOther(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := seededSurge(t, seed, 16, 300_000)
+			s.value = strings.Repeat("x", 400)
+			s.warm(1000)
+			if served := s.offer(60_000, time.Second, 4); slices.Min(served[:3]) < 30_000 {
+				t.Errorf("%d jobs a second succeed, where the links carry over 40,000", served[:3])
+			}
+		})
+	}
+}
+
 // A collapse can spare most seeds.
 func TestOverloadOnVeryThinLinks(t *testing.T) {
 	t.Parallel()
