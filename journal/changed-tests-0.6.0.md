@@ -53,7 +53,7 @@ A test that is wrong may be replaced only by one as strict, and someone who did 
 | `TestAnExhibitDatesNoCertificateBeforeItsMajoritySigned`, `TestAMakerCannotTakeOutAStepsTime`, `TestWithOneShardAMakerCannotWithholdATime` | Where one witness's time is far from the others', or missing, they want the exact range in place of one time. | Right, since [a wrong clock could have given that time](bugs/exhibit-blames-provider-for-witnesses.md#the-second-fix-agreement-proves-nothing). |
 | The drill's impatient calls, which have up to 8 ms | One that its client refuses for want of time counts as cancelled if the record shows that it was hopeless: no later read, or write, of that client was granted by its deadline. Otherwise it is a failed call, as before. | Right, since such a call always counted as cancelled once its deadline had passed, and the refusal is documented. A needless refusal still fails the drill. A first form excused every such refusal, which was weaker, and was replaced. |
 | `TestOverloadKeepsItsGoodputAndEnds` | Its links carry 300 KB a second, where they had 350. | The client [now serves](overload-fewer-frames.md) all of the old load, and the test fails if nothing is refused. The load and the limits are the same, so it is stricter: the client from before the change serves 12% of the peak on these links, where the test wants 85. At 275 KB even the light load fills them, so the test has little room below. |
-| `TestOnlyABusySessionsWritesWaitForItsNextTurn`, `TestHowLongABusySessionGathers` | A busy session with nothing to send may now leave a write too. Each has a new case. | They follow [the new pace](frames-in-step.md). No write may be left for over 2 ms, as before. |
+| `TestOnlyABusySessionsWritesWaitForItsNextTurn`, `TestHowLongABusySessionGathers` | A busy session with nothing to send may now leave a write too. Each has a new case. | They follow [the new pace](client-waves.md). No write may be left for over 2 ms, as before. |
 | `TestStandbyWithAHungDiskTakesOver`, in a refill | It waits a second for the witnesses' checkpoints before it starts the standby. | As strict. Those come later after an import, and the test could not stage its refill. |
 | `TestTheDiskNeverHoldsMoreThanTheSize`, `TestASizeOfLessThanTwoStatesIsHonoured` | Their values are random, where they were one letter repeated. | As strict. The log is now compressed, and the old values would have filled no archive. The sizes and limits are the same. |
 | `TestOnlyAWholeFileIsRead` | Its later version is 4, where it was 3. | As strict. Version 3 is now that of compressed files. |

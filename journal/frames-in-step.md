@@ -3,7 +3,7 @@
 A program saw far worse latencies than `bench`, and at 120,000 grants a second the p99 was twice the floor's. So a trial build logged every stage of every round, every collection and every transfer.
 All runs had one 32-core machine and, unless noted, a million records. Times are a transfer's p50 and p99, in ms. **Every target was still missed.**
 
-**The two rules for frames below are not in the product.** They gained, and passed the simulator, but no drill had run with them. "Take out the frames that follow deliveries" removes both.
+**The two rules for frames below are not in the product.** They gained, and passed the simulator, but no drill had run with them. "Take out the frames that follow deliveries" removes both. [A later form](client-waves.md) of the first is in the product.
 
 ## What differs for a program
 

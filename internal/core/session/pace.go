@@ -6,7 +6,7 @@ import "time"
 
 const (
 	// A frame costs a signature and up to six writes, however little it has. So after a small one the next waits for
-	// the callers that a delivery wakes. Without deliveries, so many leave in a round. See journal/frames-in-step.md.
+	// the callers that a delivery wakes. Without deliveries, so many leave in a round. See journal/client-waves.md.
 	smallFrame    = 8 << 10
 	smallPerRound = 4
 	// In pacing, a write, or a release that others wait for, counts as this many operations: each keeps a record from everybody.
