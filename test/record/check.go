@@ -176,7 +176,9 @@ func newChecker(ops []*Op, events []event) *checker {
 				c.bad("an honest agent is reported", "%s", e.Who)
 			}
 		case "nobackup":
-			c.note("a backup fails", "%s", e.Text)
+			if c.note("a backup fails", "%s", e.Text); strings.Contains(e.Text, "breaks the rules") && !c.cheats() {
+				c.bad("an honest coordinator is convicted", "%s", e.Text)
+			}
 		case "agentlies":
 			c.counts["lies of agents"], _ = strconv.Atoi(e.Text)
 		case "told":

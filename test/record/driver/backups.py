@@ -15,7 +15,7 @@ def backup(c: Cluster, _: list[str]) -> None:
     began = time.monotonic_ns()
     result = c.run("backup", "--profile", "operator", file := f"{began}.backup", timeout=60)
     if result.returncode:
-        note("nobackup", text=result.stderr[-300:])
+        note("nobackup", text=result.stderr[:600])
     else:
         taken.append((file, began, time.monotonic_ns()))
 
