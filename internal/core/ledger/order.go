@@ -25,6 +25,7 @@ func (l *Ledger) run() {
 		}
 	}
 	l.runGroup((*Ledger).take)
+	l.leaveFrame()
 }
 
 // resume does what earlier batches have left, and what this one's frames have changed by being accepted.
@@ -79,10 +80,15 @@ func asks(op *wire.Op) bool { return len(op.Claims) > 0 && op.Verb != wire.Look 
 
 // enterFrame must come before a frame's first operation that runs in order.
 func (l *Ledger) enterFrame(f *framed) {
+	l.leaveFrame()
+	l.frame, f.full = f, l.full(f.session)
+}
+
+// leaveFrame charges the session whose frame has run, so that no later limit sees which of its operations were express.
+func (l *Ledger) leaveFrame() {
 	if l.frame != nil {
 		l.frame.session.charge(0)
 	}
-	l.frame, f.full = f, l.full(f.session)
 }
 
 // lookUp finds an operation's records once, for all the rules that ask.

@@ -68,3 +68,35 @@ func TestARunOfPlainRequestsStopsWhereTheGeneralRulesDo(t *testing.T) {
 		}
 	}
 }
+
+// Whether the first session is dropped depends on what the last has been charged by then.
+func TestTheStepsOfABatchsLastFrameDecideNoDrop(t *testing.T) {
+	x := cluster.Generate(1, 3, 1, 1)
+	x.File.Limits = func(uint16, uint64) cluster.Limits {
+		return cluster.Limits{Sessions: 100, Tickets: 1 << 20, Bytes: 64 << 10, Unread: 8 << 20}
+	}
+	l := lt.New(t, x)
+	l.Ledger.General = 0
+	var writes, gets []wire.Op
+	for n := range uint64(40) {
+		writes = append(writes, lt.Acquire(n+1, lock.Exclusive, fmt.Sprint(n)), lt.Commit(n+1, strings.Repeat("v", 10_000)))
+		gets = append(gets, lt.Get(n+1, fmt.Sprint(n)))
+	}
+	stampRead(l, l.Worker(3), writes...)
+	if !l.Stamp(l.Worker(1).Frame(gets[0]), l.Worker(2).Frame(gets...)).Result.Parts[0].Dropped {
+		t.Error("the first session is kept, though its key has far too much unread")
+	}
+	general := ledger.New(l.File, 0)
+	general.General = math.MaxUint64
+	for _, b := range l.Batches {
+		result, err := general.Replay(&b.Header, &b.Body)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for i, p := range result.Parts {
+			if p.Dropped != b.Result.Parts[i].Dropped {
+				t.Errorf("batch %d, part %d: general steps drop it: %v, and express steps do not agree", b.Header.Index, i, p.Dropped)
+			}
+		}
+	}
+}

@@ -1,0 +1,13 @@
+# Honest nodes disagreed on whether a session was dropped
+
+Found by a fresh seed of the simulator, 1273510508, in an independent check. No release had it.
+
+**How it shows.** An honest witness refuses an honest leader's batch, since its entries differ. It takes a key that has left far too much unread, and nodes that differ in which express steps they take.
+Each node chooses those for itself, so real ones may differ.
+
+**Cause.** A session's quota is brought up to date before each general operation, and when the next frame begins. A batch's last frame has no next one, so its session stayed charged as of its last general operation.
+The end of the batch then weighed another session of the same key against that sum. One node dropped it and another did not. The roots were still equal, and differed a batch later, when a stalled grant fitted on one node only.
+
+**Fix.** The last frame's session is charged when the operations end, as every other is.
+
+**Test.** `TestTheStepsOfABatchsLastFrameDecideNoDrop`.
