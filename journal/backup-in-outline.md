@@ -14,7 +14,7 @@ It finds a cut that halves no transfer, from what the sessions have cited. It co
 | Values in a mapped scratch file | It needs the disk twice over, and the replay's writes would go all over that file. |
 | **Keep only each value's length** | Chosen. An entry has the value's hash, a part's root leaves the value out, and the limits go by lengths. Only an `Add` reads a value, and only up to 64 bytes. |
 
-So an **outline** keeps values of up to 64 bytes, and shows zeros for the others. Every root is still compared, so a rule that came to read a longer value would fail the backup, and could not spoil it. Saving an outline is an assertion's failure.
+So an **outline** keeps values of up to 64 bytes, and shows zeros for the others. Every root is still compared, so a rule that reads a longer value cannot spoil a backup. Saving an outline is an assertion's failure.
 
 ## What it gained
 
@@ -26,3 +26,5 @@ Each is one run on a busy machine, against three witnesses.
 | 500,000 | 1,024 bytes | 1,028 MiB, 3.7 s | 398 MiB, 3.9 s |
 
 That is about 250 bytes a record and 280 MiB besides. Of the 250, 192 are the record with its last entry, which a replay does need. `export` and `restore` still hold the values.
+
+**Peeks came later, and do read values.** That was [a bug](bugs/backup-blames-a-peek.md). A backup that meets one at a longer value starts again with whole ledgers, and gains nothing.

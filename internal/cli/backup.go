@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime/debug"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/host/node"
@@ -37,19 +38,24 @@ func (c *backupCommand) Run(ctx context.Context) error {
 	if err := refuseExisting(c.File); err != nil {
 		return err
 	}
-	for {
-		if err := c.save(ctx, member.Newest()); !errors.Is(err, follow.ErrChanged) {
+	for outline := true; ; {
+		switch err := c.save(ctx, member.Newest(), outline); {
+		case errors.Is(err, follow.ErrNeedsValues):
+			outline = false
+			debug.FreeOSMemory()
+		case !errors.Is(err, follow.ErrChanged):
 			return err
 		}
 	}
 }
 
-func (c *backupCommand) save(ctx context.Context, member *cluster.Member) error {
+func (c *backupCommand) save(ctx context.Context, member *cluster.Member, outline bool) error {
 	out, err := backup.Create(c.File, member.File)
 	if err != nil {
 		return err
 	}
 	defer out.Abort()
+	out.Outline = outline
 	cut, err := c.show(member, func() (*follow.Cut, error) { return follow.RecordCut(ctx, member, c.Salvage, out) })
 	if err != nil {
 		return err

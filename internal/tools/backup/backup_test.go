@@ -47,6 +47,7 @@ func take(t *testing.T, b *followtest.Bank) (string, *Backup) {
 	path := filepath.Join(t.TempDir(), "backup")
 	w, err := Create(path, b.File)
 	check(t, err)
+	w.Outline = true
 	cut, err := follow.RecordCut(t.Context(), b.Client(cluster.Reader, 0), false, w)
 	check(t, err)
 	written, err := w.Commit(cut)

@@ -13,6 +13,9 @@ import (
 
 // Writer is the follow.Recorder that makes a backup.
 type Writer struct {
+	// Outline saves the memory for the values, but the cut may then fail with follow.ErrNeedsValues.
+	Outline bool
+
 	file *cluster.File
 
 	mu      sync.Mutex
@@ -54,8 +57,8 @@ func (w *Writer) Batch(b *wire.Batch) error { return w.add(&block{tag: tagBatch,
 // Content implements follow.Recorder.
 func (w *Writer) Content() sig.Hash { return w.content.sum() }
 
-// KeepsValues implements follow.Recorder.
-func (*Writer) KeepsValues() bool { return true }
+// InOutline implements follow.Recorder.
+func (w *Writer) InOutline() bool { return w.Outline }
 
 // Commit ends the backup with the vouchers of the cut that was recorded in it. To read its records, Open it.
 func (w *Writer) Commit(cut *follow.Cut) (*Backup, error) {
@@ -73,7 +76,7 @@ func (w *Writer) Commit(cut *follow.Cut) (*Backup, error) {
 	}
 	sum, err := w.pack.Commit()
 	b := fromCut(w.file, cut, sum)
-	b.Each = nil // the cut lacks the values
+	b.Each = nil // the cut may lack the values
 	return b, err
 }
 

@@ -162,6 +162,10 @@ func (r *Replay) Step() (*Step, error) {
 			return step, nil
 		}
 	}
+	if errors.Is(broken, ledger.ErrRoot) && r.Ledger.IsOutline() {
+		c.err = ErrNeedsValues
+		return nil, c.err
+	}
 	fault := newFault(r.file, b, broken)
 	if !stateless {
 		fault.State = r.start

@@ -62,7 +62,7 @@ func (w *Witnesses) state(ctx context.Context, recorder Recorder, order func(a, 
 			}
 			if index(h) == 0 {
 				l := ledger.New(w.member.File, w.shard)
-				if recorder.KeepsValues() {
+				if recorder.InOutline() {
 					l.Outline()
 				}
 				return l, nil
@@ -96,7 +96,7 @@ func (w *Witnesses) chunks(ctx context.Context, n int, checkpoint uint64, each f
 
 func (w *Witnesses) download(ctx context.Context, recorder Recorder, n int, checkpoint uint64) (*ledger.Ledger, error) {
 	loader, chunks := ledger.NewLoader(w.member.File, w.shard), make(chan []byte, 4)
-	if recorder.KeepsValues() {
+	if recorder.InOutline() {
 		loader.Outline()
 	}
 	group, ctx := errgroup.WithContext(ctx)

@@ -43,6 +43,9 @@ var ErrNoMajority = errors.New("too few witnesses in good standing answer")
 // ErrInDoubt means that the log ends in batches which may have been acknowledged, or may yet be dropped.
 var ErrInDoubt = errors.New("no majority is known to have its last batches, so the next leader may keep them or drop them")
 
+// ErrNeedsValues means that outlines cannot check the log, which accuses nobody. The cut must be taken again with whole ledgers.
+var ErrNeedsValues = errors.New("a batch cannot be checked without the records' values")
+
 // Recorder keeps all that a cut is made from. Shards call it side by side.
 type Recorder interface {
 	// Begin starts a shard afresh, with the empty state.
@@ -51,8 +54,8 @@ type Recorder interface {
 	Batch(*wire.Batch) error
 	// Content returns a digest of all so far.
 	Content() sig.Hash
-	// KeepsValues reports whether the cut's ledgers may be outlines, since its values will be read from the record.
-	KeepsValues() bool
+	// InOutline reports whether the cut's ledgers may be outlines, since its values will be read from the record.
+	InOutline() bool
 }
 
 type discard struct{}
@@ -61,7 +64,7 @@ func (discard) Begin(uint16) error            { return nil }
 func (discard) Chunk(*wire.SignedChunk) error { return nil }
 func (discard) Batch(*wire.Batch) error       { return nil }
 func (discard) Content() sig.Hash             { return sig.Hash{} }
-func (discard) KeepsValues() bool             { return false }
+func (discard) InOutline() bool               { return false }
 
 // TakeCut returns the shards as they stood at one moment during the call. It takes no lock,
 // and needs no coordinator. With salvage, a shard with no majority gives what its remaining witnesses have.
