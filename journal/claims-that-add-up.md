@@ -23,6 +23,7 @@ The last took three tries to show in a test. A lost reply, and then a lost grant
 An hour also notes how many seconds the witnesses had vouched for. If a witness that was away brings more statements, a claim counts that hour again while its log lasts.
 
 **What stays different.** A call that is open 10 minutes after its hour counts as it stood. Without a bound, a standby worker that waits days for a lock would hold up its hour's count as long.
+Falling back to a replay for such an hour would give the same count, and make every claim replay the days that the standby waited. The cure is to carry an hour's open calls into the next, which was not built.
 
 **Measured.** `TestClaimsAddUpToOneThatIsReplayedWhole` has two shards and hours of a minute, direct and through a gateway. An agent's sessions are ordinary ones in the log, and have no case of their own.
 A claim over 744 hourly files took 1.0 s from a cold cache on four cores of a busy machine, beside a target of 5 s. The files were made up, each with 25,000 links, which take 2.4 MB an hour. No real hour of the main job was counted.

@@ -173,6 +173,17 @@ func TestUnservedSecondsAreNeverMoreThanTheProvidersOwnOutage(t *testing.T) {
 	}
 }
 
+func TestAnOutageIsCountedToWithinASecond(t *testing.T) {
+	const outage = 10900 * time.Millisecond
+	w, _ := serving(t, sim.Config{})
+	w.Run(time.Second - time.Duration(w.Witnesses[0].Wall())%time.Second + 50*time.Millisecond)
+	onEach(w.Coordinators, (*sim.Node).Pause)
+	w.Run(outage)
+	onEach(w.Coordinators, (*sim.Node).Resume)
+	counted := time.Duration(judged(t, w, service.Collection{}).Unserved().Count(ever)) * time.Second
+	knownbug.Shows(t, "outage-counts-too-short", counted < outage-time.Second, fmt.Sprint("an outage of ", outage, " counts as ", counted))
+}
+
 // deafen keeps every frame from the coordinators, which so go on with empty batches.
 func deafen(w *sim.World) *sim.Rule {
 	return w.Drop(sim.To(w.Coordinators...), func(p *sim.Packet) bool { return sim.Is[*wire.Frame](p) || sim.Is[*wire.Offers](p) })
