@@ -1,4 +1,4 @@
-# A rolling restart under thousands of clients cost every lock (eased, still open)
+# A rolling restart under thousands of clients cost every lock
 
 Found by an independent test of outages.
 
@@ -141,3 +141,15 @@ The manual runs it with the reader's profile, so this was the product's fault.
 **Change.** `status` and the dashboard wait among the nodes' and operators' handshakes, whatever their profile. The checks that other commands make stay among the workers, since they come in waves themselves.
 
 **Test.** `TestAWaveOfWorkersKeepsNoNodeOutAndIsNotLeftWaiting`.
+
+## Closed
+
+| | restarts | the longest gap | locks lost, calls failed |
+|---|---|---|---|
+| 7,500 clients and the nodes on 4 cores, on a quiet machine | 4 | under 100 ms | none |
+| 1,920 clients and one core, on a busy one | 4; 5 | 185; 196 ms | none |
+| the same, at a load average near 300 on 32 cores | 5 | 380 ms | 181 calls, and one before any restart |
+
+The last row is nodes that get too little of a core, which is [another issue](stampede-on-two-cores.md). The case stays, and must now pass.
+
+**What is left.** A witness that is killed still needs an epoch, and under such a crowd that leaves the earlier gap.
