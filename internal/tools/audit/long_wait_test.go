@@ -18,7 +18,7 @@ import (
 
 func TestACallThatOutwaitsItsHourIsCountedAsInAWholeReplay(t *testing.T) {
 	wait := 13 * time.Minute
-	if os.Getenv("CONTROL") != "" {
+	if os.Getenv("CONTROL") == "1" {
 		wait = time.Minute
 	}
 	b := newBank(t, 0)
