@@ -39,6 +39,9 @@ The first 2 s had 20 to 104%, against 19 to 83%.
 Two frames did cost the scenario `stutter-witness` at 50,000 a second: 98% succeeded, against 99% before and 100% with only that rule off, and 3,673 calls of its other load failed, against 173 and 107.
 Pauses fill the window, but leave few requests behind it. So the rule now needs failing calls, or a window's worth of them unsent.
 
+The final rule ran only on a busy machine, in three pairs with five witnesses and 250 ms. It served 127, 95 and 100% after the first 2 s, against 105, 29 and 47%. In those 2 s it served 74, 57 and 35%, against 46, 41 and 23%.
+Behind the stutter, at 20,000 a second, both served 100%.
+
 ## Refusals begin sooner
 
 No call was refused until one had given up unsent, so with 250 ms the servers first worked for a third of a second on requests that could not finish.
