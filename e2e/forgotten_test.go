@@ -43,9 +43,12 @@ func TestAForgottenRecordStartsAgainAboveItsVersion(t *testing.T) {
 	names := strings.Fields("applied committed a b c d e f")
 	absent, err := c.Read(ctx, "applied")
 	must(t, err)
-	var token uint64
+	// All are written before any is deleted, since a record that is first written after another was forgotten starts higher.
 	for _, name := range names {
 		must(t, put(ctx, c, name, "1"))
+	}
+	var token uint64
+	for _, name := range names {
 		deleted, err := c.Apply(ctx, lockledger.Delete(name))
 		must(t, err)
 		token = max(token, deleted.Token(name))
