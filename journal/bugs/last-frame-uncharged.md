@@ -10,4 +10,8 @@ The end of the batch then weighed another session of the same key against that s
 
 **Fix.** The last frame's session is charged when the operations end, as every other is.
 
-**Test.** `TestTheStepsOfABatchsLastFrameDecideNoDrop`.
+**The rest of its kind.** A quota is read when a frame begins, by a general operation, and after the last frame. A charge now comes before each. An express step adds what is not yet charged to its own check. Rules 1 to 4 take no express operations.
+
+**Why the random tests missed it.** Their worlds seldom drop a session, and the last frame must be the one that passes the limit. Sixty more seeds with one key and lower limits still passed.
+
+**Tests.** `TestTheStepsOfABatchsLastFrameDecideNoDrop` has the case. `TestExpressStepsChangeNothingThatARootLeavesOut` plays random logs near the limits, and compares the drops and quotas of both kinds of step after each batch. Both fail without the fix.
