@@ -32,6 +32,29 @@ What lies between the trial and the product is not measured yet. These are the k
 - The trial wrote no checkpoints at all. The product writes them, and supplements, at 120,000. A phase's p50 there is either about 9.5 or about 12, in quiet runs too, and we suspect that the slow ones are those with a checkpoint under way.
 - The client's window changed at the same time, and was not timed alone on this job.
 
+## The main job again
+
+f53a1958 [saves an import once](slow-moments.md), and has a faster replay and a client that sends fewer frames. It took turns with a5c94427, which is the "new" build above, on one machine. The last two pairs went on for 3 s with 50 waiters for one held record, and for 2 s flat out.
+
+**The job's 25 s now have no whole checkpoint,** since the first comes about 75 s after its import. They have supplements. So the last row stayed at 120,000 for 100 s before its burst, and gives the first 70 s and then each 10 s.
+By arithmetic checkpoints ran in its last 20 s or more, when its p50 rose by a millisecond. We did not log them.
+
+| build | p50, p99 at 120,000 | burst p50, p99, p99.9 | p99 after it | hand-offs a second | thousands flat out | largest node, MiB | cores stolen |
+|---|---|---|---|---|---|---|---|
+| a5c94427 | 21.5, 541 | 38, 573, 5,308 | 266 | | | 1,547 | 0.08 |
+| f53a1958 | 9.7, 377 | 15.7, 336, 1,229 | 12.2 | | | 1,556 | 0.03 |
+| a5c94427 | 8.6, 13.8 | 14.2, 24, 55 | 71 | 159 | 600 | 1,521 | 0.02 |
+| f53a1958 | 8.0, 12.4 | 13.3, 22, 48 | 13.2 | 312 | 729 | 1,516 | 0.02 |
+| a5c94427 | 9.1, 18.4 | 18.2, 52, 360 | 31 | 203 | 622 | 1,531 | 0.02 |
+| f53a1958 | 9.1, 14.3 | 16.3, 32, 344 | 15.4 | 274 | 678 | 1,505 | 0.26 |
+| f53a1958, for 110 s | 7.9, 12.0; 7.7, 11.3; 9.0, 14.0; 8.8, 12.7 | 14.0, 28, 59 | | | | 1,481 | 0.04 |
+| the floor, after each pair | 4.8 to 5.2, 6.7 to 7.6 | 6.1 to 6.4, 9.2 to 10, 11 to 15 | | | 730 to 778 | | 0 |
+
+The new build is ahead in every pair, but the ranges overlap, and the old one's best run beats the new one's median. **No target for a p99 is met.** The best run had 1.85 and 2.4 times the floor's, against 1.6 and 2.2.
+Both builds stalled for about half a second in the first pair, though the host took no cores. These runs had no stamps, so the cause is not known. An earlier machine's first run had one write to the log that took 197 ms, so we suspect the disk.
+
+Straight after an import of 3 million records, the scenario `refill` took 5.3 s under 10,000 grants a second, with a longest gap of 25 ms.
+
 ## Other loads
 
 These had a million records and phases of 3 or 4 s, which flatter a load whose hottest records fall behind. The host took under 0.3 cores, but for the runs in brackets.
