@@ -107,6 +107,8 @@ Another tester, who also wrote no feature, did this on four cores of a crowded m
 
 | finding | how | outcome |
 |---|---|---|
+| Honest nodes that took different express steps could disagree on dropping a session, and then refuse each other's batches. | A fresh seed of the simulator, one of about 1,500 | [Fixed,](bugs/last-frame-uncharged.md) by the tester. |
+| After any peek at a value of over 64 bytes, `backup` failed and said that the coordinator had broken the rules. Each of the two changes was right without the other. | The record, which at first only noted it | Fixed by 0b4be80a. The record now fails for such blame, and passes. |
 | Workers stayed with an agent whose own key had expired or been revoked. All their calls failed for good, in words that blamed their own profiles. | A script | Fixed by 95dfc3b5. The script passes, also for a renewal. |
 | The manual said that an exhibit's CERTIFIED is when a majority had signed. Its lower end holds only for the witnesses that are heard. | Reading | The manual now says so. |
 | A lying agent can hide that a job which is called off may have run. The table of what needs an honest agent lacked that. | Reading | The table now has it. |
@@ -114,7 +116,14 @@ Another tester, who also wrote no feature, did this on four cores of a crowded m
 | An old worker behind an agent got `ErrUnavailable` when the rules rose, where the manual says `ErrDenied`. | The record | Reported to the author. |
 | The guide called a statement's ids proved, but its maker can leave one out. | Reading | The guide and `verify` now say so. |
 | If a payer died between its two shards, a statement failed for half a minute after the transfer was finished, and named the wrong cause. | A script | Fixed, by its author's word. |
-| `batch` said to run the same file again after errors that would come again, and gave a parser's words for JSON that is not one object a line. | A script | Reported to the author. |
+| `batch` said to run the same file again after errors that would come again, and gave a parser's words for JSON that is not one object a line. | A script | Reworded by 5a3a20b7. |
+
+### The runs
+
+In 31 runs, with 1.23 million calls and 1,027 faults, no acknowledged write was lost and no call got a wrong value or a false outcome. Python, TypeScript and Java made 46,000 of the calls, and agents told 4,895 lies.
+Some runs had checkpoints after 24 KiB, so that starts loaded supplements. The last three had three shards and backups (f4393377), power cuts (1a9346ca), and lying agents with all four languages (1a9346ca).
+
+Of 103 lies planted in one true record, the checker caught 102, and the other fitted no call of that record. Six fuzzers of the ledger and the wire ran for 7 s each, and found nothing.
 
 ### The recorder joins the project
 
@@ -182,3 +191,4 @@ Each had failed on a build in between, with no cause found. Other seeds show no 
 - `Batch` and `Watch` in other languages than Go, and an upgrade with those.
 - A disk that ignores a flush, and the brief's load: the record makes about 1,000 calls a second.
 - Credits across shards, which are only modelled.
+- The reproductions of earlier bugs, and the other 21 fuzzers, which were not run.
