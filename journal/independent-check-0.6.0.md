@@ -113,7 +113,7 @@ Another tester, who also wrote no feature, did this on four cores of a crowded m
 | The manual said that an exhibit's CERTIFIED is when a majority had signed. Its lower end holds only for the witnesses that are heard. | Reading | The manual now says so. |
 | A lying agent can hide that a job which is called off may have run. The table of what needs an honest agent lacked that. | Reading | The table now has it. |
 | With one witness down, an export of a past moment left out writes that were acknowledged 19 ms before it. Their dates are ranges of 100 ms, which the guide did not say. | The record | The guide now says so. |
-| An old worker behind an agent got `ErrUnavailable` when the rules rose, where the manual says `ErrDenied`. | The record | Reported to the author. |
+| An old worker behind an agent got `ErrUnavailable` when the rules rose, where the manual says `ErrDenied`. | The record | Changed in 8eb2dd1e. No later run met the case. |
 | The guide called a statement's ids proved, but its maker can leave one out. | Reading | The guide and `verify` now say so. |
 | If a payer died between its two shards, a statement failed for half a minute after the transfer was finished, and named the wrong cause. | A script | Fixed, by its author's word. |
 | `batch` said to run the same file again after errors that would come again, and gave a parser's words for JSON that is not one object a line. | A script | Reworded by 5a3a20b7. |
