@@ -200,6 +200,8 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [Why the replay is slow in a burst](replay-in-a-burst.md)
 - [Where the slow moments came from](slow-moments.md)
 - [Sweeping the relays, which lost](sweeping-relays.md)
+- [Starts, returns and each fault at the peak](starts-and-returns.md)
+- [The client's side of the burst](client-waves.md)
 
 ## Measurements
 

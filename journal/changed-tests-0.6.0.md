@@ -61,3 +61,4 @@ A test that is wrong may be replaced only by one as strict, and someone who did 
 | `TestAForgottenRecordStartsAgainAboveItsVersion` | It writes all its records before it deletes any. On a starved machine the first was forgotten before the last was written, which rightly started higher. | As strict: it wants the same versions. |
 | `TestANettingJobIsAllOrNothing` | Each way in has a minute, where all shared one deadline. | As strict. That deadline only bounds a hang. |
 | `books.txtar` | A line's time may be a range. | Right, since a starved machine's witnesses can be over 100 ms apart. It checks every other field as before, and `TestNoWeatherGivesABatchAWrongDate` bounds the ranges. |
+| `TestADiallerOfAnotherReleaseIsRefusedAndLogged` | It is now `TestADiallerThatLacksTheRulesIsRefusedAndLogged`, since [a later release is admitted](rolling-upgrades.md). | As strict about a program that lacks the rules. |
