@@ -55,8 +55,13 @@ These are at 60,000, after the changes. With `GOGC=1000` the heaps first had to 
 | two threads for each agent and load | 103, 442 | 219 to 385 |
 | four agents, four loads, rare collections | 32, 655 | 52 to 62, and then 549 and 705 |
 
-**The load's collector makes the tail,** on a machine with no core to spare. In the last row, each process collected once, and the p99 rose tenfold.
+**The tail is that of a machine with no core to spare, and the load's collector is one part of it.** In the last row, each process collected once, and the p99 rose tenfold.
 A collection of 3,125 clients takes 55 ms of a core on an idle machine, and the generator then hands its jobs out up to 59 ms late. Separate workers have no such heap.
+
+I expected smaller heaps to cure it, and they did not. With 16 load processes and four agents, the p99 was 827 ms, and with 32 and two agents 918. With 32 and four it was 2,884.
+The host took 0.5, 0.9 and 3.2 cores in those, and a grant cost the workers as much as before. So the split between the collector and the full machine is not known.
+
+More headroom for the agent's collector, 128 MiB, saved 1 or 2% of its time and nothing of the tail on four crowded cores. It doubled the agent's memory, and was left out.
 
 Huge pages for both heaps saved 4 to 7% of the agent's time and 5 to 13% of the worker's. Go has no way to ask for them, so that was left. Keeping stacks from shrinking saved nothing.
 
@@ -83,8 +88,10 @@ One agent, the cluster and the workers shared the 32 cores. Each figure is one r
 | Python, 8 × 400 | 0.8 | 92 | 76 | 32, 60 |
 | 12 × 400 | 1.5 | 101 | 80 | 35, 138 |
 | 16 × 300 | 0.4 | 119 | 79 | 31, 139 |
+| 18 × 600, for 5 s on a million accounts | 0.2 | 136 | 88 | 55, 615 |
 | Node, 6 × 600 | 0.5 | 119 | 44 | 26, 72 |
 | 10 × 400 | 0.0 | 125 | 50 | 26, 89 |
+| 10 × 1,200, likewise | 0.4 | 153 | 55 | 53, 835 |
 | Python with proofs, 16 × 100 | 0.5 | 41 | 326 | 34, 86 |
 | Node with proofs, 16 × 100 | 0.3 | 33 | 475 | 40, 120 |
 | Java, 2,000 threads | 1.1 | 16 | 721 | 107, 227 |
