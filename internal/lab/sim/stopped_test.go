@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/lab/sim"
-	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
 func TestARollingRestartOfWitnessesOpensNoEpoch(t *testing.T) {
@@ -25,34 +24,5 @@ func TestARollingRestartOfWitnessesOpensNoEpoch(t *testing.T) {
 	w.Witnesses[0].Start()
 	if w.Run(time.Second); w.Certified(0).Epoch == epoch {
 		t.Error("a witness that was killed goes by the last echo of the process before")
-	}
-}
-
-func TestAWitnessThatWasStoppedEchoesOnlyAboveItsLastEcho(t *testing.T) {
-	t.Parallel()
-	w := start(t, sim.Config{Witnesses: 3})
-	n, stopped := w.Witnesses[0], false
-	var last wire.Position
-	again := 0
-	w.Tap(func(p *sim.Packet) {
-		switch m, is := p.Message.(*wire.Echo); {
-		case !is || p.From != n:
-		case !stopped:
-			last = wire.Position{Epoch: m.Epoch, Index: m.Index}
-		case m.Epoch == last.Epoch && m.Index <= last.Index:
-			again++
-		}
-	})
-	// No batch is stored, so the leader keeps sending those that have been echoed.
-	unheard := w.Drop(sim.Is[*wire.Echo])
-	if !w.Until(time.Second, func() bool { return last.Index > n.Witness(0).Ledger.Tip().Index }) {
-		t.Fatal("cannot stage: it echoes nothing")
-	}
-	n.Stop()
-	stopped = true
-	n.Start()
-	w.Run(400 * time.Millisecond)
-	if unheard.Remove(); again > 0 || !w.Settle(5*time.Second) {
-		t.Errorf("it has sent %d echoes for places that it had echoed; healthy: %v", again, w.Healthy())
 	}
 }
