@@ -1,0 +1,44 @@
+// Package trial has switches for timing, which change with the bench's phase.
+package trial
+
+import (
+	"encoding/json"
+	"os"
+	"runtime/debug"
+	"sync/atomic"
+)
+
+type Switches struct {
+	Name                                             string
+	Poller, Step, Idle, Quiet, Move, NoCert, NoRelay bool
+	Per, Longest, Beat, GC, A, B, C, D               int
+}
+
+var (
+	all     []Switches
+	current atomic.Pointer[Switches]
+)
+
+func init() {
+	all = []Switches{{}}
+	if v := os.Getenv("LL_VARIANTS"); v != "" {
+		all = nil
+		if err := json.Unmarshal([]byte(v), &all); err != nil {
+			panic(err)
+		}
+	}
+	current.Store(&all[0])
+}
+
+func On() *Switches { return current.Load() }
+
+func Phase(n int) {
+	s := &all[n%len(all)]
+	if current.Swap(s) != s {
+		if s.GC == 0 {
+			debug.SetGCPercent(100)
+		} else {
+			debug.SetGCPercent(s.GC)
+		}
+	}
+}
