@@ -6,12 +6,13 @@ import (
 	"os"
 	"runtime/debug"
 	"sync/atomic"
+	"time"
 )
 
 type Switches struct {
 	Name                                             string
 	Poller, Step, Idle, Quiet, Move, NoCert, NoRelay bool
-	Per, Longest, Beat, GC, A, B, C, D               int
+	Per, Longest, Beat, GC, A, B, C, D, E, F, G      int
 }
 
 var (
@@ -28,6 +29,16 @@ func init() {
 		}
 	}
 	current.Store(&all[0])
+	if file := os.Getenv("LL_SWITCH"); file != "" {
+		go func() {
+			for range time.Tick(100 * time.Millisecond) {
+				s := new(Switches)
+				if b, _ := os.ReadFile(file); json.Unmarshal(b, s) == nil {
+					current.Store(s)
+				}
+			}
+		}()
+	}
 }
 
 func On() *Switches { return current.Load() }
