@@ -39,7 +39,7 @@ func (s *Session) zzNote(f *sentFrame) {
 	zz.path += s.outbox.pacer.Path()
 	if d := s.now - zz.at; d > 500*time.Millisecond {
 		n := time.Duration(zz.n) * time.Millisecond
-		fmt.Printf("\n      frames/s %d batches/s %d reqs/frame %d window %d flight %d round %d base %d path %d", zz.n*2, (s.header.Index-zz.idx)*2, zz.reqs/zz.n, zz.window/zz.n, zz.flight/zz.n, zz.round/n, zz.base/n, zz.path/n)
+		fmt.Printf("\n      frames/s %d batches/s %d reqs/frame %d window %d flight %d round %d base %d path %d sat %v crowd %d credit %d used %d usual %d heavy %d open %v wait %d %d wr %d", zz.n*2, (s.header.Index-zz.idx)*2, zz.reqs/zz.n, zz.window/zz.n, zz.flight/zz.n, zz.round/n, zz.base/n, zz.path/n, s.outbox.saturated, s.outbox.crowd.sessions, s.outbox.credit.limit, s.outbox.credit.used, s.outbox.credit.usual, len(s.outbox.heavy), s.open, len(s.outbox.requests[0]), len(s.outbox.requests[1]), s.rounds.write/1e6)
 		zz.at, zz.n, zz.reqs, zz.window, zz.flight, zz.round, zz.base, zz.path, zz.idx = s.now, 0, 0, 0, 0, 0, 0, 0, s.header.Index
 	}
 }
