@@ -6,6 +6,8 @@ import (
 	"math"
 	"sync/atomic"
 	"time"
+
+	"github.com/lockledger/lockledger/internal/base/trial"
 )
 
 // This file refuses the calls that an overloaded session could not finish, before they cost anything. Left to wait for their
@@ -175,7 +177,7 @@ func (s *Session) noteFailure(r *Request) {
 // standing queue is as good as failed. Until its deadline showed that, the servers would work only for such requests.
 func (s *Session) foreseeFailure(r *Request) {
 	left := r.Deadline - s.now
-	if r.finished || r.Deadline == 0 || !s.rounds.queueStands(s.now) || left >= 2*s.rounds.lasting() {
+	if trial.On().Old || trial.On().NoD || r.finished || r.Deadline == 0 || !s.rounds.queueStands(s.now) || left >= 2*s.rounds.lasting() {
 		return
 	}
 	if waited := s.waitedAmidAnswers(r); waited >= brief && s.outbox.door.fullFor(brief, s.now) {

@@ -1,6 +1,11 @@
 package session
 
-import "time"
+import (
+	"cmp"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/base/trial"
+)
 
 // This file decides when the next frame leaves, and which calls need a turn before that.
 
@@ -26,13 +31,24 @@ type wave struct {
 // offered counts a caller that a receipt has woken.
 func (w *wave) offered() { w.begun, w.closings = true, max(w.closings, 0)+1 }
 
-func (w *wave) expected() int { return max(w.closings, 0) + max(w.requests, 0) }
+func (w *wave) expected() int {
+	if trial.On().Old || trial.On().NoWave {
+		return 0
+	}
+	return max(w.closings, 0) + max(w.requests, 0)
+}
 
-func (w *wave) over() bool { return w.begun && w.expected() == 0 }
+func (w *wave) over() bool {
+	return !trial.On().Old && !trial.On().NoWave && w.begun && w.expected() == 0
+}
 
 // gather is the longest that a frame waits for company. With fewer in flight, the next delivery is less worth waiting for.
 func (s *Session) gather() time.Duration {
-	return min(s.outbox.pacer.Round()*time.Duration(max(len(s.frames), 2))/(smallPerRound*smallPerRound), longestGather)
+	if trial.On().Old {
+		return min(s.outbox.pacer.Round()/7, longestGather)
+	}
+	inFlight, per := time.Duration(max(len(s.frames), 2)), time.Duration(cmp.Or(trial.On().Per, smallPerRound))
+	return min(s.outbox.pacer.Round()*inFlight/(per*per), longestGather)
 }
 
 // awaitsCompany reports whether the next frame waits for more operations.
@@ -44,7 +60,7 @@ func (s *Session) awaitsCompany() bool {
 // due is when the pacer lets the next frame leave, if it does.
 func (s *Session) due() (time.Duration, bool) {
 	o := &s.outbox
-	if o.early && !o.pacer.Queues() {
+	if (o.early || o.handOff && trial.On().H) && !o.pacer.Queues() {
 		return o.pacer.Last() + frameGap, true
 	}
 	waiting := len(o.closings) + len(o.requests[reads]) + len(o.requests[writes])
@@ -70,8 +86,8 @@ func (s *Session) due() (time.Duration, bool) {
 	if len(o.requests[writes]) == 0 {
 		due = max(due, s.behindGateway())
 	}
-	if o.saturated && len(s.frames) > 0 && !o.urgent {
-		due = max(due, o.pacer.Last()+(min(o.pacer.Round(), s.rounds.lasting())-o.pacer.Path())/saturatedPerQueue)
+	if !trial.On().Old && !trial.On().NoA && o.saturated && len(s.frames) > 0 && !o.urgent {
+		due = max(due, o.pacer.Last()+(min(o.pacer.Round(), s.rounds.lasting())-o.pacer.Path())*10/time.Duration(cmp.Or(trial.On().A, 20)))
 	}
 	if o.crowded && s.rounds.long(2*o.pacer.Round()) {
 		// The grants that have just made room will soon be released. Those releases would otherwise need a frame of their own, and wait for its turn.
@@ -88,7 +104,7 @@ func (s *Session) GathersUntil() (light, heavy time.Duration, calls int) {
 	case !o.empty():
 		due, _ := s.due()
 		light, heavy = min(due, o.pacer.Last()+s.renewEvery()), o.gathersWrites
-	case o.busy && s.awaitsCompany():
+	case !trial.On().Old && !trial.On().NoQuiet && o.busy && s.awaitsCompany():
 		heavy = o.pacer.Last() + s.gather()
 		light = heavy
 	}

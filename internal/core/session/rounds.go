@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/base/trial"
 	"github.com/lockledger/lockledger/internal/core"
 )
 
@@ -52,7 +53,7 @@ func (r *rounds) queues(round time.Duration) bool { return round > r.base+core.U
 
 // excess is by how much a round is long, and negative for a short one. A long path also varies more.
 func (r *rounds) excess(round time.Duration) time.Duration {
-	return round - r.base - max(longRound, r.base)
+	return round - r.base - max(longRound, time.Duration(trial.On().B)*time.Millisecond, r.base)
 }
 
 func (r *rounds) long(round time.Duration) bool { return r.excess(round) > 0 }
