@@ -18,7 +18,9 @@ const (
 type growth struct {
 	late, usual float64
 	at          time.Duration
-	footprint   int64 // of the ledger, before the burst
+	footprint   int64   // of the ledger, before the burst
+	added       float64 // to its footprint, each byte fading as in usual
+	seen        int64   // its footprint at the last step
 }
 
 func (g *growth) add(bytes int) {
@@ -29,19 +31,35 @@ func (g *growth) add(bytes int) {
 func (g *growth) advance(now time.Duration) {
 	passed := float64(now - g.at)
 	g.late, g.usual, g.at = g.late/(1+passed/float64(lately)), g.usual/(1+passed/float64(usually)), now
+	g.added /= 1 + passed/float64(usually)
 }
 
 func (g *growth) bursts() bool { return g.late > max(2*g.usual, leastBurst) }
 
 func (r *Replica) watchGrowth() {
-	if r.growth.advance(r.env.Now()); !r.growth.bursts() {
-		r.growth.footprint = r.Ledger.Footprint()
+	g, footprint := &r.growth, r.Ledger.Footprint()
+	if g.advance(r.env.Now()); !g.bursts() {
+		g.footprint = footprint
 	}
+	g.added, g.seen = g.added+float64(footprint-g.seen), footprint
 }
 
 // givesWay reports whether checkpoints and supplements wait for a burst to end. They stop waiting once a start would have much to replay,
-// or the log is as large as the records, since a disk is sure to hold little more. Records that the burst adds do not count, or an import would never be saved.
+// or the disk needs twice the records' room, since it is sure to hold little more beside the next checkpoint.
+// Records that the burst adds do not count, or an import would never be saved.
 func (r *Replica) givesWay() bool {
-	b := r.unsaved()
-	return r.growth.bursts() && b.tail < longestWait*r.CheckpointAfter && b.logged < r.growth.footprint
+	return r.growth.bursts() && r.unsaved().tail < longestWait*r.CheckpointAfter && r.needed() < 2*r.growth.footprint
+}
+
+// outgrowsCheckpoints reports whether a quarter of the records have come within the last minute or so, as in an import.
+// Supplements save each of them once, where every checkpoint would write them all again and free next to nothing. It leaves room on the disk for a burst.
+func (r *Replica) outgrowsCheckpoints() bool {
+	g := &r.growth
+	return g.added > float64(g.seen/4) && r.supplements() && r.needed() < g.seen/2*3
+}
+
+// needed is the bytes of the last checkpoint and of the log since.
+func (r *Replica) needed() int64 {
+	_, size := r.Store.Checkpoint()
+	return size + r.unsaved().logged
 }

@@ -182,3 +182,21 @@ func TestABurstIsWaitedOutThoughTheLastCheckpointIsOfAMuchSmallerShard(t *testin
 		t.Error("it has written in the burst")
 	}
 }
+
+func TestAnImportIsSavedOnceAndGetsItsCheckpointLater(t *testing.T) {
+	s := newLoaded(t)
+	s.run(time.Second/100, 9*mib)
+	before := s.checkpoint()
+	s.grow(records, 100*wire.MaxValue)
+	s.run(time.Second, mib)
+	if behind := s.restarted(t); behind > 250 || s.checkpoint() != before {
+		t.Errorf("a start would replay %d batches, and the checkpoint has gone from batch %d to %d", behind, before, s.checkpoint())
+	}
+	for range 120 {
+		s.now += time.Second
+		s.r.Step()
+	}
+	if s.run(5*time.Second, 0); s.checkpoint() == before {
+		t.Error("no checkpoint has followed")
+	}
+}

@@ -3,7 +3,7 @@ package replica
 import "github.com/lockledger/lockledger/internal/protocol/wire"
 
 // This file chooses between replaying the log and copying the state. It judges the
-// log by its latest batches, and the state by this node's own checkpoint.
+// log by its latest batches, and the state by this node's own.
 
 // A byte of log takes about this many times as long to replay as a byte of state to load.
 const replayCost = 4
@@ -25,6 +25,5 @@ func (r *Replica) refillIsShorter(m *wire.Fetched) bool {
 
 // outweighs reports whether log, at cost for each byte, is more than the state. Up to least bytes never are.
 func (r *Replica) outweighs(log, cost, least int64) bool {
-	_, size := r.Store.Checkpoint()
-	return log > max(size/cost, least)
+	return log > max(r.StateSize()/cost, least)
 }

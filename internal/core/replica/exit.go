@@ -4,9 +4,9 @@ package replica
 // spares the next start. It blocks. The core and its work must have ended for good.
 func (r *Replica) SaveAtExit() error {
 	r.Ledger.Abort()
-	newest, size := r.Store.Checkpoint()
+	newest, _ := r.Store.Checkpoint()
 	index := r.Ledger.Fixed()
-	if r.refill != nil || index <= newest || r.unsaved().tail < max(size, r.CheckpointAfter)/4 {
+	if r.refill != nil || index <= newest || r.unsaved().tail < max(r.StateSize(), r.CheckpointAfter)/4 {
 		return nil
 	}
 	r.endLiveSnapshot()

@@ -125,6 +125,7 @@ func (r *Replica) Attach(env core.Env, owner Owner) core.Env {
 // use makes l the replica's ledger.
 func (r *Replica) use(l *ledger.Ledger) {
 	r.Ledger, l.General = l, r.General
+	r.growth.seen, r.growth.added = l.Footprint(), 0
 	l.RecordChanges(r.Recorder)
 }
 

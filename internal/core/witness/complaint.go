@@ -72,8 +72,7 @@ func (w *Witness) leaderCatchesUp() bool {
 	if w.epoch.opened {
 		return false
 	}
-	_, size := w.Store.Checkpoint()
-	return w.election.LeaderCatchesUp(w.epochAge(), w.vote.ViewChange.Tip, size)
+	return w.election.LeaderCatchesUp(w.epochAge(), w.vote.ViewChange.Tip, w.StateSize())
 }
 
 func (w *Witness) stepPulse() {

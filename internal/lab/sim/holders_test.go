@@ -77,6 +77,7 @@ func TestStandbyWithAHungDiskTakesOver(t *testing.T) {
 		"in a refill": func(t *testing.T, w *congestion, overwrite func()) {
 			w.node.Kill()
 			overwrite()
+			w.Run(time.Second) // for the witnesses' checkpoints, which drop the log
 			w.node.Start()
 			if !w.Until(time.Second, w.node.Coordinator(0).Refilling) {
 				t.Fatal("cannot stage: the standby does not refill")
