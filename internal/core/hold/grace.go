@@ -1,6 +1,7 @@
 package hold
 
 import (
+	"github.com/lockledger/lockledger/internal/core"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -11,13 +12,12 @@ import (
 // The first part of the tolerance, the grace, is for that copy. If no batch has brought the frame by then, it is sent as an offer,
 // and the rest of the tolerance is for the offer's round trip. So whatever a client leaves unsent, an honest leader has that rest.
 
-// A tolerance should be 2 ms over an offer's round trip, so the grace stays under that.
-const longestGrace = 1500 * time.Microsecond
-
-// date is given each new relay, with its message.
+// date is given each new relay, with its message. The time for which that lay unread counts only up to
+// the grace, since any more was the witness's own delay, which an honest leader must not pay for.
 func (r *Rule) date(o *relay, m *wire.Relay) {
-	if o.came = r.witness.Now(); m.Fresh && !r.large(o) && (!o.IsBundle() || !r.wary()) {
-		o.due = o.came + min(r.file.Tolerance/2, longestGrace)
+	grace := core.Grace(r.file)
+	if o.came, o.age = r.witness.Now(), min(m.Unread, grace); m.Fresh && !r.large(o) && (!o.IsBundle() || !r.wary()) {
+		o.due = o.came - o.age + grace
 	}
 }
 
@@ -39,9 +39,14 @@ func (r *Rule) Waited(since time.Duration) {
 // That only puts off their offers: they hold batches until the log has them.
 func (r *Rule) Brought(frames []wire.Frame) {
 	for i := range frames {
-		for _, s := range r.sessions[frames[i].Session] {
-			s.brought = max(s.brought, frames[i].Number)
-		}
+		r.BroughtOne(&frames[i])
+	}
+}
+
+// BroughtOne is Brought for a single frame.
+func (r *Rule) BroughtOne(f *wire.Frame) {
+	for _, s := range r.sessions[f.Session] {
+		s.brought = max(s.brought, f.Number)
 	}
 }
 

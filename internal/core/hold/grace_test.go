@@ -13,9 +13,11 @@ import (
 
 const grace = 1500 * time.Microsecond
 
-func (w *witness) relayFresh(c *lt.Client, f wire.Frame) {
+func (w *witness) relayFresh(c *lt.Client, f wire.Frame) { w.relayUnread(c, f, 0) }
+
+func (w *witness) relayUnread(c *lt.Client, f wire.Frame, unread time.Duration) {
 	from := core.Peer{Role: c.Member.Credential.Role, N: int(c.Short), Key: c.Member.Credential.Key}
-	w.rule.Relay(from, &wire.Relay{Hello: wire.Hello{Session: c.ID}, Opener: c.First.Opener(), Frames: []wire.Frame{f}, Fresh: true})
+	w.rule.Relay(from, &wire.Relay{Hello: wire.Hello{Session: c.ID}, Opener: c.First.Opener(), Frames: []wire.Frame{f}, Fresh: true, Unread: unread})
 	w.step()
 }
 
@@ -30,6 +32,20 @@ func TestAFreshWriteIsOfferedAfterTheGraceAndHoldsFromItsArrival(t *testing.T) {
 	}
 	if got := []bool{w.holds(late - 1 - grace), w.holds(1)}; !slices.Equal(got, []bool{false, true}) {
 		t.Errorf("in time and late: %v", got)
+	}
+}
+
+func TestARelayThatLayUnreadIsOlderByThatButByNoMoreThanTheGrace(t *testing.T) {
+	for unread, age := range map[time.Duration]time.Duration{grace / 3: grace / 3, time.Second: grace} {
+		w := newWitness(t)
+		c := w.Worker(1)
+		w.relayUnread(c, c.Frame(write(1)), unread)
+		if w.holds(grace - age); len(w.offered) != 1 {
+			t.Errorf("unread for %v: %d offers after the grace", unread, len(w.offered))
+		}
+		if got := []bool{w.holds(late - 1 - grace), w.holds(1)}; !slices.Equal(got, []bool{false, true}) {
+			t.Errorf("unread for %v: in time and late: %v", unread, got)
+		}
 	}
 }
 

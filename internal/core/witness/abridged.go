@@ -90,6 +90,9 @@ func (w *Witness) restore(g *gapped) {
 	if !ok {
 		return
 	}
+	for _, f := range g.frames {
+		w.rule.BroughtOne(f)
+	}
 	next := w.round.macs
 	w.round.macs = g.macs
 	w.receiveProposed(g.from, proposed)
