@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/lockledger/lockledger/internal/base/spike"
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -75,6 +76,9 @@ func (c *Coordinator) gapsOf(frames []wire.Frame, from taken) (gaps []gap) {
 
 // mayGuess returns the witnesses for which a wrong guess costs the round less than needless copies would, as bits.
 func (c *Coordinator) mayGuess() (witnesses uint16) {
+	if spike.Relay.Get() == 2 || spike.Relay.Get() == 4 {
+		return 0
+	}
 	t := c.term
 	anyway := ^t.spread.fastest | t.names.full
 	for n := range c.witnesses {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/base/spike"
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/core/ledger"
 )
@@ -49,7 +50,7 @@ func (c *save) timeFor(bytes int) time.Duration {
 	if c.asked {
 		return time.Duration(bytes) * time.Second / copiedRate
 	}
-	return time.Duration(bytes) * time.Second / usualRate
+	return time.Duration(bytes) * time.Second / time.Duration(spike.J.Or(64)<<20)
 }
 
 func (r *Replica) open(c *save, open func() (core.StateWriter, error)) {
@@ -108,7 +109,7 @@ func (r *Replica) stepSave(c *save) {
 		if certified {
 			r.commit(c)
 		}
-	case !waits && (r.env.Now() >= c.due || c.size < perLogged*r.tail || crowded):
+	case !waits && (r.env.Now() >= c.due || c.size < int64(spike.K.Or(perLogged))*r.tail || crowded):
 		r.writeChunks(c)
 	}
 }
@@ -117,9 +118,14 @@ func (r *Replica) writeChunks(c *save) {
 	// A little credit lets a core that is seldom idle, or steps seldom, keep the rate. What
 	// had to be written before it was due leaves no debt.
 	now := r.env.Now()
-	c.due = min(max(c.due, now-c.timeFor(mostPerStep)), now)
+	c.due = min(max(c.due, now-c.timeFor(mostPerStep/spike.A.Or(1))), now)
 	var chunks [][]byte
-	for goal := min(perLogged*r.tail, c.size+mostToKeepUp); (c.due <= now || c.size < goal) && !c.written; {
+	if c == r.saving {
+		spike.Mark(0, int(spike.Place.Load()))
+	} else {
+		spike.Mark(1, int(spike.Place.Load()))
+	}
+	for goal := min(int64(spike.K.Or(perLogged))*r.tail, c.size+mostToKeepUp); (c.due <= now || c.size < goal) && !c.written; {
 		next, last, err := c.snapshot.Next()
 		if c.written = last; err != nil {
 			return

@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"github.com/lockledger/lockledger/internal/base/spike"
 	"slices"
 	"time"
 
@@ -123,6 +124,7 @@ func (w *Witness) stepGapped() {
 				}
 			}
 			w.toLeader(m)
+			spike.Tick(7, 100)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"github.com/lockledger/lockledger/internal/base/spike"
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -42,6 +43,9 @@ func (w *Witness) receive(from core.Peer, m wire.Message) {
 	if from.Role.IsClient() {
 		switch m := m.(type) {
 		case *wire.Relay:
+			if spike.H.On() && !m.Overdue && m.Confirm == 0 {
+				return
+			}
 			if m.Overdue { // its answer needs the ledger, but its writes must not wait for that
 				w.WhenIdle(func() { w.desk.Relay(from, m) })
 			} else {

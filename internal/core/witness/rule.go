@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"github.com/lockledger/lockledger/internal/base/spike"
 	"slices"
 	"time"
 
@@ -20,6 +21,11 @@ func (r ruled) Wall() int64        { return r.w.env.Wall() }
 // Offer sends large frames as names, in a message of their own.
 func (r ruled) Offer(m *wire.Offers) {
 	w, all := r.w, len(m.Frames)
+	if spike.G.On() {
+		return
+	}
+	spike.Tick(4, 1)
+	spike.Tick(5, int64(all))
 	m.Frames = slices.DeleteFunc(m.Frames, func(f wire.Frame) bool { return f.Large(len(w.peers)) })
 	if len(m.Frames)+len(m.Names) > 0 {
 		w.offerToLeader(m)

@@ -5,6 +5,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/base/spike"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 )
 
@@ -25,20 +26,32 @@ const (
 type threads struct {
 	least, most int
 	needed      float64
+	fixed       spike.Switch
 }
 
 func newThreads(role cluster.Role, shards, most int) *threads {
-	least := witnessThreads
+	least, fixed := witnessThreads, spike.WP
 	if role != cluster.Witness {
-		least = coordinatorThreads
+		least, fixed = coordinatorThreads, spike.CP
 	}
-	return &threads{least: min(least*max(shards, 1), most), most: most}
+	spike.Follow(fixed, func() (int, int) {
+		n := int(spike.Place.Load())
+		if n >= 5 {
+			return 15, 20
+		}
+		return 3 * n, 3*n + 3
+	})
+	return &threads{least: min(least*max(shards, 1), most), most: most, fixed: fixed}
 }
 
 // after returns the threads for a node that has just kept so many cores busy. They change
 // by a third or so and take no smaller steps, since each change stops all goroutines for a moment.
 func (t *threads) after(cores float64) int {
-	t.needed = max(threadsPerCore*cores, t.needed*(1-threadsDecay))
+	perCore := threadsPerCore
+	if t.fixed == spike.CP && spike.Grid.On() {
+		perCore, t.least = 1.15, 3
+	}
+	t.needed = max(perCore*cores, t.needed*(1-threadsDecay))
 	n := t.least
 	for n < t.most && float64(n) < t.needed {
 		n += n / 3
@@ -61,7 +74,9 @@ func (t *threads) follow() (stop func()) {
 			}
 			before, since := used, time.Since(at)
 			used, at = processorTime(), time.Now()
-			runtime.GOMAXPROCS(t.after(float64(used-before) / float64(since)))
+			if n := t.after(float64(used-before) / float64(since)); !t.fixed.On() {
+				runtime.GOMAXPROCS(n)
+			}
 		}
 	}()
 	return func() { stopped <- struct{}{} }

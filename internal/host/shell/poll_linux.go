@@ -7,7 +7,9 @@ import (
 	"sync"
 	"syscall"
 
+	"github.com/lockledger/lockledger/internal/base/spike"
 	"golang.org/x/sys/unix"
+	"time"
 )
 
 // This file reads a crowd's links on a few goroutines. An idle link then has no stack, and
@@ -92,6 +94,9 @@ func (p *poller) run() {
 		p.loop.bring(lot)
 		for _, end := range ends {
 			end()
+		}
+		if spike.B.On() && ready < linksPerPoll && (spike.Place.Load() < 5) != spike.A.On() {
+			time.Sleep(spike.B.Micros(0))
 		}
 	}
 }

@@ -3,6 +3,7 @@ package shell
 import (
 	"context"
 	"errors"
+	"github.com/lockledger/lockledger/internal/base/spike"
 	"os"
 	"slices"
 	"sync"
@@ -24,6 +25,7 @@ import (
 const joinsWithin, leavesAfter = 2, 10
 
 type sweeper struct {
+	last       atomic.Int64
 	proposedAt atomic.Int64 // by sinceStart
 
 	mu    sync.Mutex // held from reading the links until the inbox has their messages, which keeps those in order
@@ -62,10 +64,19 @@ func (k *link) bringOwn(lot []letter, dry bool) {
 			k.beSwept(readAt)
 		}
 	case slices.ContainsFunc(lot, isProposal):
-		l.sweeper.proposedAt.Store(int64(sinceStart()))
+		if r := spike.Relay.Get(); r == 1 || r == 2 || r == 5 {
+			l.sweeper.proposedAt.Store(int64(sinceStart()))
+		}
+		if spike.Relay.Get() == 2 {
+			l.bring(lot)
+			lot = nil
+		}
 		l.sweep(lot)
 	default:
 		l.bring(lot)
+		if spike.Relay.Get() == 5 && sinceStart()-time.Duration(l.sweeper.last.Load()) > 600*time.Microsecond {
+			l.sweep(nil)
+		}
 	}
 }
 
@@ -82,7 +93,7 @@ func (k *link) dateRelays(lot []letter) (found bool) {
 	s := &k.sweeping
 	for _, m := range lot {
 		if relay, ok := m.message.(*wire.Relay); ok {
-			if s.relayedAt, found = sinceStart(), true; s.unread != 0 {
+			if s.relayedAt, found = sinceStart(), true; s.unread != 0 && !spike.Lead.On() {
 				relay.Unread = s.relayedAt - s.unread
 			}
 		}
@@ -92,6 +103,7 @@ func (k *link) dateRelays(lot []letter) (found bool) {
 
 func (k *link) beSwept(readAt time.Duration) {
 	l, s := k.loop, &k.loop.sweeper
+	spike.Tick(10, 100)
 	k.sweeping.unread, k.sweeping.back = readAt, make(chan struct{})
 	s.mu.Lock()
 	if len(s.links) == 0 && l.setSweepAlarm() != nil {
@@ -120,6 +132,9 @@ func (s *socket) wakeAt(bytes int) {
 func (l *Loop) sweep(lot []letter) {
 	s := &l.sweeper
 	s.mu.Lock()
+	s.last.Store(int64(sinceStart()))
+	spike.Tick(8, 100)
+	spike.Tick(9, int64(len(s.links)))
 	batchesCome := l.within(leavesAfter, time.Duration(s.proposedAt.Load()))
 	var leaving []*link
 	s.links = slices.DeleteFunc(s.links, func(k *link) bool {

@@ -9,9 +9,13 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"runtime/debug"
+	"strconv"
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/lockledger/lockledger/internal/base/spike"
 )
 
 // With Config.Processes, the clients and workers are dealt out to child
@@ -108,6 +112,10 @@ func (r *run) delegate(ctx context.Context) (work func() error, err error) {
 
 // Serve is the whole life of a process that [Config.Command] has started.
 func Serve(ctx context.Context, open func(ctx context.Context, n int) (Client, error)) error {
+	spike.Follow(spike.LP, func() (int, int) { return 20, 32 })
+	if percent, err := strconv.Atoi(os.Getenv("LOAD_GOGC")); err == nil {
+		debug.SetGCPercent(percent)
+	}
 	// Orders are read apart, so that the parent's end is noticed in the middle of one.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -14,6 +14,7 @@ type MACs struct {
 	List []sig.MAC
 	// Urgent is a client's hint that the frame frees a record for which others wait.
 	Urgent bool
+	Hot    bool
 	// Relayed is its word that it is sending the frame to these witnesses too, as bits.
 	Relayed uint16
 	// Receipts asks the leader for a Receipt whenever the session is granted a request, until its next MACs.
@@ -25,6 +26,7 @@ func (m *MACs) Code(c *codec.Coder) {
 	codec.U64(c, &m.For)
 	codec.List(c, &m.List, func(mac *sig.MAC, c *codec.Coder) { c.Fixed(mac[:]) })
 	c.Bool(&m.Urgent)
+	c.Bool(&m.Hot)
 	codec.U16(c, &m.Relayed)
 	c.Bool(&m.Receipts)
 }
