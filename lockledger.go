@@ -11,8 +11,6 @@
 package lockledger
 
 import (
-	"errors"
-
 	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -37,10 +35,6 @@ var (
 	ErrUnavailable = session.ErrUnavailable
 	// ErrFrozen is the ErrUnavailable of a cluster that its owner has frozen. Locks that are already held can still be committed.
 	ErrFrozen = session.ErrFrozen
-	// ErrLapsed was for an undated [Once] id that had expired.
-	//
-	// Deprecated: No call gives it, since the cluster keeps those ids for good.
-	ErrLapsed = errors.New("lockledger: a Once id has lapsed")
 	// ErrTooLarge means that a request is beyond a limit.
 	ErrTooLarge = session.ErrTooLarge
 	// ErrFull means that a shard is near the end of its memory or disk, and the call would

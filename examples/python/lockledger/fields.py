@@ -151,7 +151,7 @@ def _steps(shape: Shape) -> _Read:
 _I64, _U32, _U64 = _integer(I64_MIN, I64_MAX), _integer(0, 2**32 - 1), _integer(0, 2**64 - 1)
 _WRITE: dict[str, _Read] = {"name": _text, "text": _text, "bytes": _base64, "delete": _true}
 _CHANGE = Shape(**_WRITE, add=_I64, at_least=_I64, if_version=_U64, if_exists=_true)
-_JOB: dict[str, _Read] = {"once": _text, "issued": _date, "first_tried": lambda _: None}
+_JOB: dict[str, _Read] = {"once": _text, "issued": _date}
 _READ: dict[str, _Read] = {"text": _flag, "proof": _flag, "label": _text}
 _TIMES = {"hold_ms": _U32, "lease_ms": _U32, "max_age_ms": _U64}
 

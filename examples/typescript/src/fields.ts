@@ -144,7 +144,7 @@ const steps = (read: typeof change) =>
 export const textOfBytes = (bytes: Bytes) =>
   Buffer.byteLength(bytes) === bytes.length ? bytes : Buffer.from(bytes, "latin1").toString();
 
-const job = { once: text, issued: date, firstTried: () => undefined };
+const job = { once: text, issued: date };
 const reading = { text: flag, proof: flag, label: text };
 const acquiring = { exclusive: listOf(text), shared: listOf(text), noWait: flag, repeatable: flag };
 const times = { holdMs: u32, leaseMs: u32, maxAgeMs: u64 };

@@ -35,7 +35,7 @@ func TestAgent(t *testing.T) {
 		"curl": testCurl, "token": testToken, "watch deadline": testWatchDeadline, "impatient watcher": testImpatientWatcher,
 		"eviction": testEviction, "chosen age": testChosenAge, "written twice": testWrittenTwice, "compression": testCompression,
 		"large requests": testLargeRequests, "stalled uploads": testStalledUploads, "reflection": testReflection, "metrics": testMetrics,
-		"list": testList, "own refusals": testOwnRefusalsAreMarked, "oversized by its id": testOversizedByItsID, "late retry": testRetryPastTheRetention,
+		"list": testList, "own refusals": testOwnRefusalsAreMarked, "oversized by its id": testOversizedByItsID, "retry": testRetryOfAnUndatedJob,
 		"few open files": testFewOpenFiles, "idle connections": testIdleConnections, "half close": testHalfClose, "changes": testChanges, "labels": testLabels,
 		"outcomes": testOutcomes, "bad dates": testBadDates, "strict JSON": testNoConditionIsPassedOverInJSON, "strict gRPC": testNoConditionIsPassedOverInGRPC,
 	} {

@@ -179,7 +179,7 @@ func (a *Agent) Watch(ctx context.Context, r *agentpb.WatchRequest) (*agentpb.Wa
 	return &agentpb.WatchResponse{Lost: lost}, err
 }
 
-// Stamp gives the time of day. Older callers also need a stamp for firstTried, which has no effect.
+// Stamp gives the time of day.
 func (*Agent) Stamp(context.Context, *agentpb.StampRequest) (*agentpb.StampResponse, error) {
-	return &agentpb.StampResponse{Stamp: "unused", NowUs: uint64(time.Now().UnixMicro())}, nil
+	return &agentpb.StampResponse{NowUs: uint64(time.Now().UnixMicro())}, nil
 }

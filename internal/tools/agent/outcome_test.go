@@ -74,14 +74,9 @@ func testOversizedByItsID(t *testing.T, c *local.Cluster) {
 	expect(t, ok, a.commit(g, full...))
 }
 
-// ago is a moment as a caller gives it.
-func (c *caller) ago(age time.Duration) *agentpb.Moment {
-	return &agentpb.Moment{Stamp: must(c.Stamp(c.t.Context(), new(agentpb.StampRequest))).Stamp, AgeMs: uint64(age.Milliseconds())}
-}
-
-func testRetryPastTheRetention(t *testing.T, c *local.Cluster) {
+func testRetryOfAnUndatedJob(t *testing.T, c *local.Cluster) {
 	a, job := startAgent(t, c.Profile(), roomy), addOne("retried")
-	job.Once, job.FirstTried = new("retried"), a.ago(2*c.File.Retention)
+	job.Once = new("retried")
 	expect(t, ok, second(a.Apply(t.Context(), job)))
 	expect(t, connect.CodeAlreadyExists, second(a.Apply(t.Context(), job)))
 }

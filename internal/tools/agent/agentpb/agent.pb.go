@@ -47,8 +47,6 @@ type AcquireRequest struct {
 	// The grant is lost this long after it was made, however often it is renewed.
 	// At least 100. Zero means the agent's --max-age, by default 600,000.
 	MaxAgeMs uint64 `protobuf:"varint,9,opt,name=max_age_ms,json=maxAgeMs,proto3" json:"max_age_ms,omitempty"`
-	// Has no effect: the cluster keeps an id without a date for good.
-	FirstTried *Moment `protobuf:"bytes,10,opt,name=first_tried,json=firstTried,proto3" json:"first_tried,omitempty"`
 	// With `once`: when the job was issued, the same in every delivery. The job is then never done twice. One that
 	// is older than all that the cluster remembers is deadline_exceeded, with the reason too-old. A date before
 	// 2000 is invalid. One that is over a minute ahead is out_of_range, with the reason too-early, and a later try can run.
@@ -156,13 +154,6 @@ func (x *AcquireRequest) GetMaxAgeMs() uint64 {
 	return 0
 }
 
-func (x *AcquireRequest) GetFirstTried() *Moment {
-	if x != nil {
-		return x.FirstTried
-	}
-	return nil
-}
-
 func (x *AcquireRequest) GetIssued() *timestamppb.Timestamp {
 	if x != nil {
 		return x.Issued
@@ -184,59 +175,6 @@ func (x *AcquireRequest) GetRepeatable() bool {
 	return false
 }
 
-// Moment is the type of first_tried, which has no effect.
-type Moment struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stamp         string                 `protobuf:"bytes,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
-	AgeMs         uint64                 `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Moment) Reset() {
-	*x = Moment{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Moment) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Moment) ProtoMessage() {}
-
-func (x *Moment) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Moment.ProtoReflect.Descriptor instead.
-func (*Moment) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *Moment) GetStamp() string {
-	if x != nil {
-		return x.Stamp
-	}
-	return ""
-}
-
-func (x *Moment) GetAgeMs() uint64 {
-	if x != nil {
-		return x.AgeMs
-	}
-	return 0
-}
-
 type AcquireResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Grant   string                 `protobuf:"bytes,1,opt,name=grant,proto3" json:"grant,omitempty"`
@@ -251,7 +189,7 @@ type AcquireResponse struct {
 
 func (x *AcquireResponse) Reset() {
 	*x = AcquireResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[2]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -263,7 +201,7 @@ func (x *AcquireResponse) String() string {
 func (*AcquireResponse) ProtoMessage() {}
 
 func (x *AcquireResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[2]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -276,7 +214,7 @@ func (x *AcquireResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcquireResponse.ProtoReflect.Descriptor instead.
 func (*AcquireResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{2}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *AcquireResponse) GetGrant() string {
@@ -327,7 +265,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[3]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -339,7 +277,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[3]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -352,7 +290,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{3}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Record) GetValue() isRecord_Value {
@@ -426,7 +364,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[4]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -438,7 +376,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[4]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -451,7 +389,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{4}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GetRequest) GetNames() []string {
@@ -499,7 +437,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[5]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -511,7 +449,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[5]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -524,7 +462,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{5}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetResponse) GetRecords() map[string]*Record {
@@ -550,8 +488,7 @@ type ApplyRequest struct {
 	Once  *string `protobuf:"bytes,2,opt,name=once,proto3,oneof" json:"once,omitempty"`
 	Text  bool    `protobuf:"varint,3,opt,name=text,proto3" json:"text,omitempty"`
 	Proof bool    `protobuf:"varint,4,opt,name=proof,proto3" json:"proof,omitempty"`
-	// These three are as in AcquireRequest.
-	FirstTried    *Moment                `protobuf:"bytes,5,opt,name=first_tried,json=firstTried,proto3" json:"first_tried,omitempty"`
+	// These two are as in AcquireRequest.
 	Issued        *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=issued,proto3" json:"issued,omitempty"`
 	Label         string                 `protobuf:"bytes,7,opt,name=label,proto3" json:"label,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -560,7 +497,7 @@ type ApplyRequest struct {
 
 func (x *ApplyRequest) Reset() {
 	*x = ApplyRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[6]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -572,7 +509,7 @@ func (x *ApplyRequest) String() string {
 func (*ApplyRequest) ProtoMessage() {}
 
 func (x *ApplyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[6]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -585,7 +522,7 @@ func (x *ApplyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyRequest.ProtoReflect.Descriptor instead.
 func (*ApplyRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{6}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ApplyRequest) GetChanges() []*Change {
@@ -614,13 +551,6 @@ func (x *ApplyRequest) GetProof() bool {
 		return x.Proof
 	}
 	return false
-}
-
-func (x *ApplyRequest) GetFirstTried() *Moment {
-	if x != nil {
-		return x.FirstTried
-	}
-	return nil
 }
 
 func (x *ApplyRequest) GetIssued() *timestamppb.Timestamp {
@@ -659,7 +589,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[7]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -671,7 +601,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[7]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -684,7 +614,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{7}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Change) GetName() string {
@@ -798,7 +728,7 @@ type ApplyResponse struct {
 
 func (x *ApplyResponse) Reset() {
 	*x = ApplyResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[8]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +740,7 @@ func (x *ApplyResponse) String() string {
 func (*ApplyResponse) ProtoMessage() {}
 
 func (x *ApplyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[8]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +753,7 @@ func (x *ApplyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyResponse.ProtoReflect.Descriptor instead.
 func (*ApplyResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{8}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ApplyResponse) GetRecords() map[string]*Record {
@@ -854,7 +784,7 @@ type Unmet struct {
 
 func (x *Unmet) Reset() {
 	*x = Unmet{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[9]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -866,7 +796,7 @@ func (x *Unmet) String() string {
 func (*Unmet) ProtoMessage() {}
 
 func (x *Unmet) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[9]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -879,7 +809,7 @@ func (x *Unmet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unmet.ProtoReflect.Descriptor instead.
 func (*Unmet) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{9}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Unmet) GetName() string {
@@ -914,7 +844,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[10]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +856,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[10]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +869,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{10}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListRequest) GetPrefix() string {
@@ -970,7 +900,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[11]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +912,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[11]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +925,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{11}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListResponse) GetNames() []string {
@@ -1043,7 +973,7 @@ type ChangesRequest struct {
 
 func (x *ChangesRequest) Reset() {
 	*x = ChangesRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[12]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1055,7 +985,7 @@ func (x *ChangesRequest) String() string {
 func (*ChangesRequest) ProtoMessage() {}
 
 func (x *ChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[12]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1068,7 +998,7 @@ func (x *ChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangesRequest.ProtoReflect.Descriptor instead.
 func (*ChangesRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{12}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ChangesRequest) GetPrefix() string {
@@ -1135,7 +1065,7 @@ type ChangesResponse struct {
 
 func (x *ChangesResponse) Reset() {
 	*x = ChangesResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[13]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1147,7 +1077,7 @@ func (x *ChangesResponse) String() string {
 func (*ChangesResponse) ProtoMessage() {}
 
 func (x *ChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[13]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1160,7 +1090,7 @@ func (x *ChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangesResponse.ProtoReflect.Descriptor instead.
 func (*ChangesResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{13}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ChangesResponse) GetCommits() []*Committed {
@@ -1212,7 +1142,7 @@ type Committed struct {
 
 func (x *Committed) Reset() {
 	*x = Committed{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[14]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1154,7 @@ func (x *Committed) String() string {
 func (*Committed) ProtoMessage() {}
 
 func (x *Committed) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[14]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1167,7 @@ func (x *Committed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Committed.ProtoReflect.Descriptor instead.
 func (*Committed) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{14}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Committed) GetCursor() string {
@@ -1302,7 +1232,7 @@ type WatchRecordRequest struct {
 
 func (x *WatchRecordRequest) Reset() {
 	*x = WatchRecordRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[15]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1314,7 +1244,7 @@ func (x *WatchRecordRequest) String() string {
 func (*WatchRecordRequest) ProtoMessage() {}
 
 func (x *WatchRecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[15]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1327,7 +1257,7 @@ func (x *WatchRecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRecordRequest.ProtoReflect.Descriptor instead.
 func (*WatchRecordRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{15}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WatchRecordRequest) GetName() string {
@@ -1361,7 +1291,7 @@ type WatchRecordResponse struct {
 
 func (x *WatchRecordResponse) Reset() {
 	*x = WatchRecordResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[16]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1373,7 +1303,7 @@ func (x *WatchRecordResponse) String() string {
 func (*WatchRecordResponse) ProtoMessage() {}
 
 func (x *WatchRecordResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[16]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1386,7 +1316,7 @@ func (x *WatchRecordResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRecordResponse.ProtoReflect.Descriptor instead.
 func (*WatchRecordResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{16}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WatchRecordResponse) GetWrite() *Written {
@@ -1412,7 +1342,7 @@ type StatementRequest struct {
 
 func (x *StatementRequest) Reset() {
 	*x = StatementRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[17]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1424,7 +1354,7 @@ func (x *StatementRequest) String() string {
 func (*StatementRequest) ProtoMessage() {}
 
 func (x *StatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[17]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1437,7 +1367,7 @@ func (x *StatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementRequest.ProtoReflect.Descriptor instead.
 func (*StatementRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{17}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StatementRequest) GetName() string {
@@ -1487,7 +1417,7 @@ type StatementResponse struct {
 
 func (x *StatementResponse) Reset() {
 	*x = StatementResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[18]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +1429,7 @@ func (x *StatementResponse) String() string {
 func (*StatementResponse) ProtoMessage() {}
 
 func (x *StatementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[18]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1442,7 @@ func (x *StatementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementResponse.ProtoReflect.Descriptor instead.
 func (*StatementResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{18}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StatementResponse) GetLines() []*Booked {
@@ -1540,7 +1470,7 @@ type JobRequest struct {
 
 func (x *JobRequest) Reset() {
 	*x = JobRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[19]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1552,7 +1482,7 @@ func (x *JobRequest) String() string {
 func (*JobRequest) ProtoMessage() {}
 
 func (x *JobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[19]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1565,7 +1495,7 @@ func (x *JobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobRequest.ProtoReflect.Descriptor instead.
 func (*JobRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{19}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *JobRequest) GetOnce() string {
@@ -1593,7 +1523,7 @@ type JobResponse struct {
 
 func (x *JobResponse) Reset() {
 	*x = JobResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[20]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1605,7 +1535,7 @@ func (x *JobResponse) String() string {
 func (*JobResponse) ProtoMessage() {}
 
 func (x *JobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[20]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1618,7 +1548,7 @@ func (x *JobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobResponse.ProtoReflect.Descriptor instead.
 func (*JobResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{20}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *JobResponse) GetJob() *Booked {
@@ -1651,7 +1581,7 @@ type Booked struct {
 
 func (x *Booked) Reset() {
 	*x = Booked{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[21]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1663,7 +1593,7 @@ func (x *Booked) String() string {
 func (*Booked) ProtoMessage() {}
 
 func (x *Booked) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[21]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1676,7 +1606,7 @@ func (x *Booked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Booked.ProtoReflect.Descriptor instead.
 func (*Booked) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{21}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Booked) GetTime() *timestamppb.Timestamp {
@@ -1723,7 +1653,7 @@ type Written struct {
 
 func (x *Written) Reset() {
 	*x = Written{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[22]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1735,7 +1665,7 @@ func (x *Written) String() string {
 func (*Written) ProtoMessage() {}
 
 func (x *Written) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[22]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1748,7 +1678,7 @@ func (x *Written) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Written.ProtoReflect.Descriptor instead.
 func (*Written) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{22}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Written) GetName() string {
@@ -1799,7 +1729,7 @@ type Value struct {
 
 func (x *Value) Reset() {
 	*x = Value{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[23]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1811,7 +1741,7 @@ func (x *Value) String() string {
 func (*Value) ProtoMessage() {}
 
 func (x *Value) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[23]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1824,7 +1754,7 @@ func (x *Value) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Value.ProtoReflect.Descriptor instead.
 func (*Value) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{23}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Value) GetValue() isValue_Value {
@@ -1880,7 +1810,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[24]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1892,7 +1822,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[24]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1905,7 +1835,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{24}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CommitRequest) GetGrant() string {
@@ -1944,7 +1874,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[25]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1956,7 +1886,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[25]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1969,7 +1899,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{25}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Write) GetName() string {
@@ -2044,7 +1974,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[26]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2056,7 +1986,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[26]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2069,7 +1999,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{26}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CommitResponse) GetProof() []byte {
@@ -2088,7 +2018,7 @@ type MarkDoneRequest struct {
 
 func (x *MarkDoneRequest) Reset() {
 	*x = MarkDoneRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[27]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2100,7 +2030,7 @@ func (x *MarkDoneRequest) String() string {
 func (*MarkDoneRequest) ProtoMessage() {}
 
 func (x *MarkDoneRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[27]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2113,7 +2043,7 @@ func (x *MarkDoneRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkDoneRequest.ProtoReflect.Descriptor instead.
 func (*MarkDoneRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{27}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *MarkDoneRequest) GetGrant() string {
@@ -2131,7 +2061,7 @@ type MarkDoneResponse struct {
 
 func (x *MarkDoneResponse) Reset() {
 	*x = MarkDoneResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[28]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2143,7 +2073,7 @@ func (x *MarkDoneResponse) String() string {
 func (*MarkDoneResponse) ProtoMessage() {}
 
 func (x *MarkDoneResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[28]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2156,7 +2086,7 @@ func (x *MarkDoneResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkDoneResponse.ProtoReflect.Descriptor instead.
 func (*MarkDoneResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{28}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{27}
 }
 
 type MarkFailedRequest struct {
@@ -2168,7 +2098,7 @@ type MarkFailedRequest struct {
 
 func (x *MarkFailedRequest) Reset() {
 	*x = MarkFailedRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[29]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2180,7 +2110,7 @@ func (x *MarkFailedRequest) String() string {
 func (*MarkFailedRequest) ProtoMessage() {}
 
 func (x *MarkFailedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[29]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2193,7 +2123,7 @@ func (x *MarkFailedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkFailedRequest.ProtoReflect.Descriptor instead.
 func (*MarkFailedRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{29}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *MarkFailedRequest) GetGrant() string {
@@ -2211,7 +2141,7 @@ type MarkFailedResponse struct {
 
 func (x *MarkFailedResponse) Reset() {
 	*x = MarkFailedResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[30]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2223,7 +2153,7 @@ func (x *MarkFailedResponse) String() string {
 func (*MarkFailedResponse) ProtoMessage() {}
 
 func (x *MarkFailedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[30]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2236,14 +2166,13 @@ func (x *MarkFailedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkFailedResponse.ProtoReflect.Descriptor instead.
 func (*MarkFailedResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{30}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{29}
 }
 
 type CallOffRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Once  string                 `protobuf:"bytes,1,opt,name=once,proto3" json:"once,omitempty"`
-	// These two are as in AcquireRequest.
-	FirstTried    *Moment                `protobuf:"bytes,2,opt,name=first_tried,json=firstTried,proto3" json:"first_tried,omitempty"`
+	// As in AcquireRequest.
 	Issued        *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=issued,proto3" json:"issued,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2251,7 +2180,7 @@ type CallOffRequest struct {
 
 func (x *CallOffRequest) Reset() {
 	*x = CallOffRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[31]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2263,7 +2192,7 @@ func (x *CallOffRequest) String() string {
 func (*CallOffRequest) ProtoMessage() {}
 
 func (x *CallOffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[31]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2276,7 +2205,7 @@ func (x *CallOffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallOffRequest.ProtoReflect.Descriptor instead.
 func (*CallOffRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{31}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CallOffRequest) GetOnce() string {
@@ -2284,13 +2213,6 @@ func (x *CallOffRequest) GetOnce() string {
 		return x.Once
 	}
 	return ""
-}
-
-func (x *CallOffRequest) GetFirstTried() *Moment {
-	if x != nil {
-		return x.FirstTried
-	}
-	return nil
 }
 
 func (x *CallOffRequest) GetIssued() *timestamppb.Timestamp {
@@ -2308,7 +2230,7 @@ type CallOffResponse struct {
 
 func (x *CallOffResponse) Reset() {
 	*x = CallOffResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[32]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2320,7 +2242,7 @@ func (x *CallOffResponse) String() string {
 func (*CallOffResponse) ProtoMessage() {}
 
 func (x *CallOffResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[32]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2333,7 +2255,7 @@ func (x *CallOffResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallOffResponse.ProtoReflect.Descriptor instead.
 func (*CallOffResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{32}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{31}
 }
 
 type ReleaseRequest struct {
@@ -2345,7 +2267,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[33]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2357,7 +2279,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[33]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2370,7 +2292,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{33}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ReleaseRequest) GetGrant() string {
@@ -2388,7 +2310,7 @@ type ReleaseResponse struct {
 
 func (x *ReleaseResponse) Reset() {
 	*x = ReleaseResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[34]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2400,7 +2322,7 @@ func (x *ReleaseResponse) String() string {
 func (*ReleaseResponse) ProtoMessage() {}
 
 func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[34]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2413,7 +2335,7 @@ func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{34}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{33}
 }
 
 type RenewRequest struct {
@@ -2425,7 +2347,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[35]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2437,7 +2359,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[35]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2450,7 +2372,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{35}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RenewRequest) GetGrant() string {
@@ -2470,7 +2392,7 @@ type RenewResponse struct {
 
 func (x *RenewResponse) Reset() {
 	*x = RenewResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[36]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2482,7 +2404,7 @@ func (x *RenewResponse) String() string {
 func (*RenewResponse) ProtoMessage() {}
 
 func (x *RenewResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[36]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2495,7 +2417,7 @@ func (x *RenewResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewResponse.ProtoReflect.Descriptor instead.
 func (*RenewResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{36}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RenewResponse) GetValidMs() uint64 {
@@ -2514,7 +2436,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[37]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2526,7 +2448,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[37]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2539,7 +2461,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{37}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *WatchRequest) GetGrant() string {
@@ -2559,7 +2481,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[38]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2571,7 +2493,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[38]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2584,7 +2506,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{38}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *WatchResponse) GetLost() bool {
@@ -2602,7 +2524,7 @@ type StampRequest struct {
 
 func (x *StampRequest) Reset() {
 	*x = StampRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[39]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2614,7 +2536,7 @@ func (x *StampRequest) String() string {
 func (*StampRequest) ProtoMessage() {}
 
 func (x *StampRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[39]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2627,13 +2549,11 @@ func (x *StampRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StampRequest.ProtoReflect.Descriptor instead.
 func (*StampRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{39}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{38}
 }
 
 type StampResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// For first_tried, which has no effect.
-	Stamp string `protobuf:"bytes,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// In microseconds since 1970.
 	NowUs         uint64 `protobuf:"varint,2,opt,name=now_us,json=nowUs,proto3" json:"now_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2642,7 +2562,7 @@ type StampResponse struct {
 
 func (x *StampResponse) Reset() {
 	*x = StampResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[40]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2654,7 +2574,7 @@ func (x *StampResponse) String() string {
 func (*StampResponse) ProtoMessage() {}
 
 func (x *StampResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[40]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2667,14 +2587,7 @@ func (x *StampResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StampResponse.ProtoReflect.Descriptor instead.
 func (*StampResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{40}
-}
-
-func (x *StampResponse) GetStamp() string {
-	if x != nil {
-		return x.Stamp
-	}
-	return ""
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *StampResponse) GetNowUs() uint64 {
@@ -2688,7 +2601,7 @@ var File_lockledger_v1_agent_proto protoreflect.FileDescriptor
 
 const file_lockledger_v1_agent_proto_rawDesc = "" +
 	"\n" +
-	"\x19lockledger/v1/agent.proto\x12\rlockledger.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x9f\x03\n" +
+	"\x19lockledger/v1/agent.proto\x12\rlockledger.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xed\x02\n" +
 	"\x0eAcquireRequest\x12\x1c\n" +
 	"\texclusive\x18\x01 \x03(\tR\texclusive\x12\x16\n" +
 	"\x06shared\x18\x02 \x03(\tR\x06shared\x12\x17\n" +
@@ -2699,19 +2612,14 @@ const file_lockledger_v1_agent_proto_rawDesc = "" +
 	"\x05proof\x18\a \x01(\bR\x05proof\x12\x19\n" +
 	"\blease_ms\x18\b \x01(\rR\aleaseMs\x12\x1c\n" +
 	"\n" +
-	"max_age_ms\x18\t \x01(\x04R\bmaxAgeMs\x126\n" +
-	"\vfirst_tried\x18\n" +
-	" \x01(\v2\x15.lockledger.v1.MomentR\n" +
-	"firstTried\x122\n" +
+	"max_age_ms\x18\t \x01(\x04R\bmaxAgeMs\x122\n" +
 	"\x06issued\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\x06issued\x12\x14\n" +
 	"\x05label\x18\f \x01(\tR\x05label\x12\x1e\n" +
 	"\n" +
 	"repeatable\x18\r \x01(\bR\n" +
 	"repeatableB\a\n" +
-	"\x05_once\"5\n" +
-	"\x06Moment\x12\x14\n" +
-	"\x05stamp\x18\x01 \x01(\tR\x05stamp\x12\x15\n" +
-	"\x06age_ms\x18\x02 \x01(\x04R\x05ageMs\"\x81\x02\n" +
+	"\x05_onceJ\x04\b\n" +
+	"\x10\v\"\x81\x02\n" +
 	"\x0fAcquireResponse\x12\x14\n" +
 	"\x05grant\x18\x01 \x01(\tR\x05grant\x12E\n" +
 	"\arecords\x18\x02 \x03(\v2+.lockledger.v1.AcquireResponse.RecordsEntryR\arecords\x12\x19\n" +
@@ -2740,17 +2648,15 @@ const file_lockledger_v1_agent_proto_rawDesc = "" +
 	"\fRecordsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12+\n" +
 	"\x05value\x18\x02 \x01(\v2\x15.lockledger.v1.RecordR\x05value:\x028\x01B\b\n" +
-	"\x06_proof\"\x8d\x02\n" +
+	"\x06_proof\"\xdb\x01\n" +
 	"\fApplyRequest\x12/\n" +
 	"\achanges\x18\x01 \x03(\v2\x15.lockledger.v1.ChangeR\achanges\x12\x17\n" +
 	"\x04once\x18\x02 \x01(\tH\x00R\x04once\x88\x01\x01\x12\x12\n" +
 	"\x04text\x18\x03 \x01(\bR\x04text\x12\x14\n" +
-	"\x05proof\x18\x04 \x01(\bR\x05proof\x126\n" +
-	"\vfirst_tried\x18\x05 \x01(\v2\x15.lockledger.v1.MomentR\n" +
-	"firstTried\x122\n" +
+	"\x05proof\x18\x04 \x01(\bR\x05proof\x122\n" +
 	"\x06issued\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\x06issued\x12\x14\n" +
 	"\x05label\x18\a \x01(\tR\x05labelB\a\n" +
-	"\x05_once\"\x92\x02\n" +
+	"\x05_onceJ\x04\b\x05\x10\x06\"\x92\x02\n" +
 	"\x06Change\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x03add\x18\x02 \x01(\x03H\x00R\x03add\x12\x16\n" +
@@ -2863,12 +2769,10 @@ const file_lockledger_v1_agent_proto_rawDesc = "" +
 	"\x10MarkDoneResponse\")\n" +
 	"\x11MarkFailedRequest\x12\x14\n" +
 	"\x05grant\x18\x01 \x01(\tR\x05grant\"\x14\n" +
-	"\x12MarkFailedResponse\"\x90\x01\n" +
+	"\x12MarkFailedResponse\"^\n" +
 	"\x0eCallOffRequest\x12\x12\n" +
-	"\x04once\x18\x01 \x01(\tR\x04once\x126\n" +
-	"\vfirst_tried\x18\x02 \x01(\v2\x15.lockledger.v1.MomentR\n" +
-	"firstTried\x122\n" +
-	"\x06issued\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x06issued\"\x11\n" +
+	"\x04once\x18\x01 \x01(\tR\x04once\x122\n" +
+	"\x06issued\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x06issuedJ\x04\b\x02\x10\x03\"\x11\n" +
 	"\x0fCallOffResponse\"&\n" +
 	"\x0eReleaseRequest\x12\x14\n" +
 	"\x05grant\x18\x01 \x01(\tR\x05grant\"\x11\n" +
@@ -2881,10 +2785,9 @@ const file_lockledger_v1_agent_proto_rawDesc = "" +
 	"\x05grant\x18\x01 \x01(\tR\x05grant\"#\n" +
 	"\rWatchResponse\x12\x12\n" +
 	"\x04lost\x18\x01 \x01(\bR\x04lost\"\x0e\n" +
-	"\fStampRequest\"<\n" +
-	"\rStampResponse\x12\x14\n" +
-	"\x05stamp\x18\x01 \x01(\tR\x05stamp\x12\x15\n" +
-	"\x06now_us\x18\x02 \x01(\x04R\x05nowUs2\x89\t\n" +
+	"\fStampRequest\",\n" +
+	"\rStampResponse\x12\x15\n" +
+	"\x06now_us\x18\x02 \x01(\x04R\x05nowUsJ\x04\b\x01\x10\x022\x89\t\n" +
 	"\x05Agent\x12H\n" +
 	"\aAcquire\x12\x1d.lockledger.v1.AcquireRequest\x1a\x1e.lockledger.v1.AcquireResponse\x12<\n" +
 	"\x03Get\x12\x19.lockledger.v1.GetRequest\x1a\x1a.lockledger.v1.GetResponse\x12B\n" +
@@ -2916,120 +2819,116 @@ func file_lockledger_v1_agent_proto_rawDescGZIP() []byte {
 	return file_lockledger_v1_agent_proto_rawDescData
 }
 
-var file_lockledger_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_lockledger_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_lockledger_v1_agent_proto_goTypes = []any{
 	(*AcquireRequest)(nil),        // 0: lockledger.v1.AcquireRequest
-	(*Moment)(nil),                // 1: lockledger.v1.Moment
-	(*AcquireResponse)(nil),       // 2: lockledger.v1.AcquireResponse
-	(*Record)(nil),                // 3: lockledger.v1.Record
-	(*GetRequest)(nil),            // 4: lockledger.v1.GetRequest
-	(*GetResponse)(nil),           // 5: lockledger.v1.GetResponse
-	(*ApplyRequest)(nil),          // 6: lockledger.v1.ApplyRequest
-	(*Change)(nil),                // 7: lockledger.v1.Change
-	(*ApplyResponse)(nil),         // 8: lockledger.v1.ApplyResponse
-	(*Unmet)(nil),                 // 9: lockledger.v1.Unmet
-	(*ListRequest)(nil),           // 10: lockledger.v1.ListRequest
-	(*ListResponse)(nil),          // 11: lockledger.v1.ListResponse
-	(*ChangesRequest)(nil),        // 12: lockledger.v1.ChangesRequest
-	(*ChangesResponse)(nil),       // 13: lockledger.v1.ChangesResponse
-	(*Committed)(nil),             // 14: lockledger.v1.Committed
-	(*WatchRecordRequest)(nil),    // 15: lockledger.v1.WatchRecordRequest
-	(*WatchRecordResponse)(nil),   // 16: lockledger.v1.WatchRecordResponse
-	(*StatementRequest)(nil),      // 17: lockledger.v1.StatementRequest
-	(*StatementResponse)(nil),     // 18: lockledger.v1.StatementResponse
-	(*JobRequest)(nil),            // 19: lockledger.v1.JobRequest
-	(*JobResponse)(nil),           // 20: lockledger.v1.JobResponse
-	(*Booked)(nil),                // 21: lockledger.v1.Booked
-	(*Written)(nil),               // 22: lockledger.v1.Written
-	(*Value)(nil),                 // 23: lockledger.v1.Value
-	(*CommitRequest)(nil),         // 24: lockledger.v1.CommitRequest
-	(*Write)(nil),                 // 25: lockledger.v1.Write
-	(*CommitResponse)(nil),        // 26: lockledger.v1.CommitResponse
-	(*MarkDoneRequest)(nil),       // 27: lockledger.v1.MarkDoneRequest
-	(*MarkDoneResponse)(nil),      // 28: lockledger.v1.MarkDoneResponse
-	(*MarkFailedRequest)(nil),     // 29: lockledger.v1.MarkFailedRequest
-	(*MarkFailedResponse)(nil),    // 30: lockledger.v1.MarkFailedResponse
-	(*CallOffRequest)(nil),        // 31: lockledger.v1.CallOffRequest
-	(*CallOffResponse)(nil),       // 32: lockledger.v1.CallOffResponse
-	(*ReleaseRequest)(nil),        // 33: lockledger.v1.ReleaseRequest
-	(*ReleaseResponse)(nil),       // 34: lockledger.v1.ReleaseResponse
-	(*RenewRequest)(nil),          // 35: lockledger.v1.RenewRequest
-	(*RenewResponse)(nil),         // 36: lockledger.v1.RenewResponse
-	(*WatchRequest)(nil),          // 37: lockledger.v1.WatchRequest
-	(*WatchResponse)(nil),         // 38: lockledger.v1.WatchResponse
-	(*StampRequest)(nil),          // 39: lockledger.v1.StampRequest
-	(*StampResponse)(nil),         // 40: lockledger.v1.StampResponse
-	nil,                           // 41: lockledger.v1.AcquireResponse.RecordsEntry
-	nil,                           // 42: lockledger.v1.GetResponse.RecordsEntry
-	nil,                           // 43: lockledger.v1.ApplyResponse.RecordsEntry
-	(*timestamppb.Timestamp)(nil), // 44: google.protobuf.Timestamp
+	(*AcquireResponse)(nil),       // 1: lockledger.v1.AcquireResponse
+	(*Record)(nil),                // 2: lockledger.v1.Record
+	(*GetRequest)(nil),            // 3: lockledger.v1.GetRequest
+	(*GetResponse)(nil),           // 4: lockledger.v1.GetResponse
+	(*ApplyRequest)(nil),          // 5: lockledger.v1.ApplyRequest
+	(*Change)(nil),                // 6: lockledger.v1.Change
+	(*ApplyResponse)(nil),         // 7: lockledger.v1.ApplyResponse
+	(*Unmet)(nil),                 // 8: lockledger.v1.Unmet
+	(*ListRequest)(nil),           // 9: lockledger.v1.ListRequest
+	(*ListResponse)(nil),          // 10: lockledger.v1.ListResponse
+	(*ChangesRequest)(nil),        // 11: lockledger.v1.ChangesRequest
+	(*ChangesResponse)(nil),       // 12: lockledger.v1.ChangesResponse
+	(*Committed)(nil),             // 13: lockledger.v1.Committed
+	(*WatchRecordRequest)(nil),    // 14: lockledger.v1.WatchRecordRequest
+	(*WatchRecordResponse)(nil),   // 15: lockledger.v1.WatchRecordResponse
+	(*StatementRequest)(nil),      // 16: lockledger.v1.StatementRequest
+	(*StatementResponse)(nil),     // 17: lockledger.v1.StatementResponse
+	(*JobRequest)(nil),            // 18: lockledger.v1.JobRequest
+	(*JobResponse)(nil),           // 19: lockledger.v1.JobResponse
+	(*Booked)(nil),                // 20: lockledger.v1.Booked
+	(*Written)(nil),               // 21: lockledger.v1.Written
+	(*Value)(nil),                 // 22: lockledger.v1.Value
+	(*CommitRequest)(nil),         // 23: lockledger.v1.CommitRequest
+	(*Write)(nil),                 // 24: lockledger.v1.Write
+	(*CommitResponse)(nil),        // 25: lockledger.v1.CommitResponse
+	(*MarkDoneRequest)(nil),       // 26: lockledger.v1.MarkDoneRequest
+	(*MarkDoneResponse)(nil),      // 27: lockledger.v1.MarkDoneResponse
+	(*MarkFailedRequest)(nil),     // 28: lockledger.v1.MarkFailedRequest
+	(*MarkFailedResponse)(nil),    // 29: lockledger.v1.MarkFailedResponse
+	(*CallOffRequest)(nil),        // 30: lockledger.v1.CallOffRequest
+	(*CallOffResponse)(nil),       // 31: lockledger.v1.CallOffResponse
+	(*ReleaseRequest)(nil),        // 32: lockledger.v1.ReleaseRequest
+	(*ReleaseResponse)(nil),       // 33: lockledger.v1.ReleaseResponse
+	(*RenewRequest)(nil),          // 34: lockledger.v1.RenewRequest
+	(*RenewResponse)(nil),         // 35: lockledger.v1.RenewResponse
+	(*WatchRequest)(nil),          // 36: lockledger.v1.WatchRequest
+	(*WatchResponse)(nil),         // 37: lockledger.v1.WatchResponse
+	(*StampRequest)(nil),          // 38: lockledger.v1.StampRequest
+	(*StampResponse)(nil),         // 39: lockledger.v1.StampResponse
+	nil,                           // 40: lockledger.v1.AcquireResponse.RecordsEntry
+	nil,                           // 41: lockledger.v1.GetResponse.RecordsEntry
+	nil,                           // 42: lockledger.v1.ApplyResponse.RecordsEntry
+	(*timestamppb.Timestamp)(nil), // 43: google.protobuf.Timestamp
 }
 var file_lockledger_v1_agent_proto_depIdxs = []int32{
-	1,  // 0: lockledger.v1.AcquireRequest.first_tried:type_name -> lockledger.v1.Moment
-	44, // 1: lockledger.v1.AcquireRequest.issued:type_name -> google.protobuf.Timestamp
-	41, // 2: lockledger.v1.AcquireResponse.records:type_name -> lockledger.v1.AcquireResponse.RecordsEntry
-	42, // 3: lockledger.v1.GetResponse.records:type_name -> lockledger.v1.GetResponse.RecordsEntry
-	7,  // 4: lockledger.v1.ApplyRequest.changes:type_name -> lockledger.v1.Change
-	1,  // 5: lockledger.v1.ApplyRequest.first_tried:type_name -> lockledger.v1.Moment
-	44, // 6: lockledger.v1.ApplyRequest.issued:type_name -> google.protobuf.Timestamp
-	43, // 7: lockledger.v1.ApplyResponse.records:type_name -> lockledger.v1.ApplyResponse.RecordsEntry
-	3,  // 8: lockledger.v1.Unmet.record:type_name -> lockledger.v1.Record
-	14, // 9: lockledger.v1.ChangesResponse.commits:type_name -> lockledger.v1.Committed
-	22, // 10: lockledger.v1.Committed.writes:type_name -> lockledger.v1.Written
-	22, // 11: lockledger.v1.WatchRecordResponse.write:type_name -> lockledger.v1.Written
-	44, // 12: lockledger.v1.StatementRequest.from_time:type_name -> google.protobuf.Timestamp
-	44, // 13: lockledger.v1.StatementRequest.to_time:type_name -> google.protobuf.Timestamp
-	21, // 14: lockledger.v1.StatementResponse.lines:type_name -> lockledger.v1.Booked
-	21, // 15: lockledger.v1.JobResponse.job:type_name -> lockledger.v1.Booked
-	21, // 16: lockledger.v1.JobResponse.earlier:type_name -> lockledger.v1.Booked
-	44, // 17: lockledger.v1.Booked.time:type_name -> google.protobuf.Timestamp
-	44, // 18: lockledger.v1.Booked.latest:type_name -> google.protobuf.Timestamp
-	14, // 19: lockledger.v1.Booked.commit:type_name -> lockledger.v1.Committed
-	23, // 20: lockledger.v1.Written.old:type_name -> lockledger.v1.Value
-	23, // 21: lockledger.v1.Written.new:type_name -> lockledger.v1.Value
-	25, // 22: lockledger.v1.CommitRequest.writes:type_name -> lockledger.v1.Write
-	1,  // 23: lockledger.v1.CallOffRequest.first_tried:type_name -> lockledger.v1.Moment
-	44, // 24: lockledger.v1.CallOffRequest.issued:type_name -> google.protobuf.Timestamp
-	3,  // 25: lockledger.v1.AcquireResponse.RecordsEntry.value:type_name -> lockledger.v1.Record
-	3,  // 26: lockledger.v1.GetResponse.RecordsEntry.value:type_name -> lockledger.v1.Record
-	3,  // 27: lockledger.v1.ApplyResponse.RecordsEntry.value:type_name -> lockledger.v1.Record
-	0,  // 28: lockledger.v1.Agent.Acquire:input_type -> lockledger.v1.AcquireRequest
-	4,  // 29: lockledger.v1.Agent.Get:input_type -> lockledger.v1.GetRequest
-	6,  // 30: lockledger.v1.Agent.Apply:input_type -> lockledger.v1.ApplyRequest
-	10, // 31: lockledger.v1.Agent.List:input_type -> lockledger.v1.ListRequest
-	12, // 32: lockledger.v1.Agent.Changes:input_type -> lockledger.v1.ChangesRequest
-	15, // 33: lockledger.v1.Agent.WatchRecord:input_type -> lockledger.v1.WatchRecordRequest
-	17, // 34: lockledger.v1.Agent.Statement:input_type -> lockledger.v1.StatementRequest
-	19, // 35: lockledger.v1.Agent.Job:input_type -> lockledger.v1.JobRequest
-	24, // 36: lockledger.v1.Agent.Commit:input_type -> lockledger.v1.CommitRequest
-	27, // 37: lockledger.v1.Agent.MarkDone:input_type -> lockledger.v1.MarkDoneRequest
-	29, // 38: lockledger.v1.Agent.MarkFailed:input_type -> lockledger.v1.MarkFailedRequest
-	31, // 39: lockledger.v1.Agent.CallOff:input_type -> lockledger.v1.CallOffRequest
-	33, // 40: lockledger.v1.Agent.Release:input_type -> lockledger.v1.ReleaseRequest
-	35, // 41: lockledger.v1.Agent.Renew:input_type -> lockledger.v1.RenewRequest
-	37, // 42: lockledger.v1.Agent.Watch:input_type -> lockledger.v1.WatchRequest
-	39, // 43: lockledger.v1.Agent.Stamp:input_type -> lockledger.v1.StampRequest
-	2,  // 44: lockledger.v1.Agent.Acquire:output_type -> lockledger.v1.AcquireResponse
-	5,  // 45: lockledger.v1.Agent.Get:output_type -> lockledger.v1.GetResponse
-	8,  // 46: lockledger.v1.Agent.Apply:output_type -> lockledger.v1.ApplyResponse
-	11, // 47: lockledger.v1.Agent.List:output_type -> lockledger.v1.ListResponse
-	13, // 48: lockledger.v1.Agent.Changes:output_type -> lockledger.v1.ChangesResponse
-	16, // 49: lockledger.v1.Agent.WatchRecord:output_type -> lockledger.v1.WatchRecordResponse
-	18, // 50: lockledger.v1.Agent.Statement:output_type -> lockledger.v1.StatementResponse
-	20, // 51: lockledger.v1.Agent.Job:output_type -> lockledger.v1.JobResponse
-	26, // 52: lockledger.v1.Agent.Commit:output_type -> lockledger.v1.CommitResponse
-	28, // 53: lockledger.v1.Agent.MarkDone:output_type -> lockledger.v1.MarkDoneResponse
-	30, // 54: lockledger.v1.Agent.MarkFailed:output_type -> lockledger.v1.MarkFailedResponse
-	32, // 55: lockledger.v1.Agent.CallOff:output_type -> lockledger.v1.CallOffResponse
-	34, // 56: lockledger.v1.Agent.Release:output_type -> lockledger.v1.ReleaseResponse
-	36, // 57: lockledger.v1.Agent.Renew:output_type -> lockledger.v1.RenewResponse
-	38, // 58: lockledger.v1.Agent.Watch:output_type -> lockledger.v1.WatchResponse
-	40, // 59: lockledger.v1.Agent.Stamp:output_type -> lockledger.v1.StampResponse
-	44, // [44:60] is the sub-list for method output_type
-	28, // [28:44] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	43, // 0: lockledger.v1.AcquireRequest.issued:type_name -> google.protobuf.Timestamp
+	40, // 1: lockledger.v1.AcquireResponse.records:type_name -> lockledger.v1.AcquireResponse.RecordsEntry
+	41, // 2: lockledger.v1.GetResponse.records:type_name -> lockledger.v1.GetResponse.RecordsEntry
+	6,  // 3: lockledger.v1.ApplyRequest.changes:type_name -> lockledger.v1.Change
+	43, // 4: lockledger.v1.ApplyRequest.issued:type_name -> google.protobuf.Timestamp
+	42, // 5: lockledger.v1.ApplyResponse.records:type_name -> lockledger.v1.ApplyResponse.RecordsEntry
+	2,  // 6: lockledger.v1.Unmet.record:type_name -> lockledger.v1.Record
+	13, // 7: lockledger.v1.ChangesResponse.commits:type_name -> lockledger.v1.Committed
+	21, // 8: lockledger.v1.Committed.writes:type_name -> lockledger.v1.Written
+	21, // 9: lockledger.v1.WatchRecordResponse.write:type_name -> lockledger.v1.Written
+	43, // 10: lockledger.v1.StatementRequest.from_time:type_name -> google.protobuf.Timestamp
+	43, // 11: lockledger.v1.StatementRequest.to_time:type_name -> google.protobuf.Timestamp
+	20, // 12: lockledger.v1.StatementResponse.lines:type_name -> lockledger.v1.Booked
+	20, // 13: lockledger.v1.JobResponse.job:type_name -> lockledger.v1.Booked
+	20, // 14: lockledger.v1.JobResponse.earlier:type_name -> lockledger.v1.Booked
+	43, // 15: lockledger.v1.Booked.time:type_name -> google.protobuf.Timestamp
+	43, // 16: lockledger.v1.Booked.latest:type_name -> google.protobuf.Timestamp
+	13, // 17: lockledger.v1.Booked.commit:type_name -> lockledger.v1.Committed
+	22, // 18: lockledger.v1.Written.old:type_name -> lockledger.v1.Value
+	22, // 19: lockledger.v1.Written.new:type_name -> lockledger.v1.Value
+	24, // 20: lockledger.v1.CommitRequest.writes:type_name -> lockledger.v1.Write
+	43, // 21: lockledger.v1.CallOffRequest.issued:type_name -> google.protobuf.Timestamp
+	2,  // 22: lockledger.v1.AcquireResponse.RecordsEntry.value:type_name -> lockledger.v1.Record
+	2,  // 23: lockledger.v1.GetResponse.RecordsEntry.value:type_name -> lockledger.v1.Record
+	2,  // 24: lockledger.v1.ApplyResponse.RecordsEntry.value:type_name -> lockledger.v1.Record
+	0,  // 25: lockledger.v1.Agent.Acquire:input_type -> lockledger.v1.AcquireRequest
+	3,  // 26: lockledger.v1.Agent.Get:input_type -> lockledger.v1.GetRequest
+	5,  // 27: lockledger.v1.Agent.Apply:input_type -> lockledger.v1.ApplyRequest
+	9,  // 28: lockledger.v1.Agent.List:input_type -> lockledger.v1.ListRequest
+	11, // 29: lockledger.v1.Agent.Changes:input_type -> lockledger.v1.ChangesRequest
+	14, // 30: lockledger.v1.Agent.WatchRecord:input_type -> lockledger.v1.WatchRecordRequest
+	16, // 31: lockledger.v1.Agent.Statement:input_type -> lockledger.v1.StatementRequest
+	18, // 32: lockledger.v1.Agent.Job:input_type -> lockledger.v1.JobRequest
+	23, // 33: lockledger.v1.Agent.Commit:input_type -> lockledger.v1.CommitRequest
+	26, // 34: lockledger.v1.Agent.MarkDone:input_type -> lockledger.v1.MarkDoneRequest
+	28, // 35: lockledger.v1.Agent.MarkFailed:input_type -> lockledger.v1.MarkFailedRequest
+	30, // 36: lockledger.v1.Agent.CallOff:input_type -> lockledger.v1.CallOffRequest
+	32, // 37: lockledger.v1.Agent.Release:input_type -> lockledger.v1.ReleaseRequest
+	34, // 38: lockledger.v1.Agent.Renew:input_type -> lockledger.v1.RenewRequest
+	36, // 39: lockledger.v1.Agent.Watch:input_type -> lockledger.v1.WatchRequest
+	38, // 40: lockledger.v1.Agent.Stamp:input_type -> lockledger.v1.StampRequest
+	1,  // 41: lockledger.v1.Agent.Acquire:output_type -> lockledger.v1.AcquireResponse
+	4,  // 42: lockledger.v1.Agent.Get:output_type -> lockledger.v1.GetResponse
+	7,  // 43: lockledger.v1.Agent.Apply:output_type -> lockledger.v1.ApplyResponse
+	10, // 44: lockledger.v1.Agent.List:output_type -> lockledger.v1.ListResponse
+	12, // 45: lockledger.v1.Agent.Changes:output_type -> lockledger.v1.ChangesResponse
+	15, // 46: lockledger.v1.Agent.WatchRecord:output_type -> lockledger.v1.WatchRecordResponse
+	17, // 47: lockledger.v1.Agent.Statement:output_type -> lockledger.v1.StatementResponse
+	19, // 48: lockledger.v1.Agent.Job:output_type -> lockledger.v1.JobResponse
+	25, // 49: lockledger.v1.Agent.Commit:output_type -> lockledger.v1.CommitResponse
+	27, // 50: lockledger.v1.Agent.MarkDone:output_type -> lockledger.v1.MarkDoneResponse
+	29, // 51: lockledger.v1.Agent.MarkFailed:output_type -> lockledger.v1.MarkFailedResponse
+	31, // 52: lockledger.v1.Agent.CallOff:output_type -> lockledger.v1.CallOffResponse
+	33, // 53: lockledger.v1.Agent.Release:output_type -> lockledger.v1.ReleaseResponse
+	35, // 54: lockledger.v1.Agent.Renew:output_type -> lockledger.v1.RenewResponse
+	37, // 55: lockledger.v1.Agent.Watch:output_type -> lockledger.v1.WatchResponse
+	39, // 56: lockledger.v1.Agent.Stamp:output_type -> lockledger.v1.StampResponse
+	41, // [41:57] is the sub-list for method output_type
+	25, // [25:41] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_lockledger_v1_agent_proto_init() }
@@ -3038,38 +2937,38 @@ func file_lockledger_v1_agent_proto_init() {
 		return
 	}
 	file_lockledger_v1_agent_proto_msgTypes[0].OneofWrappers = []any{}
-	file_lockledger_v1_agent_proto_msgTypes[2].OneofWrappers = []any{}
-	file_lockledger_v1_agent_proto_msgTypes[3].OneofWrappers = []any{
+	file_lockledger_v1_agent_proto_msgTypes[1].OneofWrappers = []any{}
+	file_lockledger_v1_agent_proto_msgTypes[2].OneofWrappers = []any{
 		(*Record_Bytes)(nil),
 		(*Record_Text)(nil),
 	}
+	file_lockledger_v1_agent_proto_msgTypes[4].OneofWrappers = []any{}
 	file_lockledger_v1_agent_proto_msgTypes[5].OneofWrappers = []any{}
-	file_lockledger_v1_agent_proto_msgTypes[6].OneofWrappers = []any{}
-	file_lockledger_v1_agent_proto_msgTypes[7].OneofWrappers = []any{
+	file_lockledger_v1_agent_proto_msgTypes[6].OneofWrappers = []any{
 		(*Change_Add)(nil),
 		(*Change_Bytes)(nil),
 		(*Change_Text)(nil),
 		(*Change_Delete)(nil),
 	}
-	file_lockledger_v1_agent_proto_msgTypes[8].OneofWrappers = []any{}
-	file_lockledger_v1_agent_proto_msgTypes[15].OneofWrappers = []any{}
-	file_lockledger_v1_agent_proto_msgTypes[23].OneofWrappers = []any{
+	file_lockledger_v1_agent_proto_msgTypes[7].OneofWrappers = []any{}
+	file_lockledger_v1_agent_proto_msgTypes[14].OneofWrappers = []any{}
+	file_lockledger_v1_agent_proto_msgTypes[22].OneofWrappers = []any{
 		(*Value_Bytes)(nil),
 		(*Value_Text)(nil),
 	}
-	file_lockledger_v1_agent_proto_msgTypes[25].OneofWrappers = []any{
+	file_lockledger_v1_agent_proto_msgTypes[24].OneofWrappers = []any{
 		(*Write_Bytes)(nil),
 		(*Write_Text)(nil),
 		(*Write_Delete)(nil),
 	}
-	file_lockledger_v1_agent_proto_msgTypes[26].OneofWrappers = []any{}
+	file_lockledger_v1_agent_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lockledger_v1_agent_proto_rawDesc), len(file_lockledger_v1_agent_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   44,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
