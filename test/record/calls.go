@@ -244,7 +244,9 @@ func listInto(ctx context.Context, c *ll.Client, o *Op) error {
 			o.Names = nil
 			return err
 		}
-		o.Names = append(o.Names, name)
+		if !foreign(name) {
+			o.Names = append(o.Names, name)
+		}
 	}
 	return nil
 }

@@ -97,7 +97,7 @@ func (s *stream) read(ctx context.Context, untilNow bool, most int) string {
 			}
 			return class(err)
 		}
-		if s.at = commit.Cursor; len(commit.Writes) == 0 {
+		if s.at = commit.Cursor; len(commit.Writes) == 0 || foreign(commit.Writes[0].Name) {
 			continue
 		}
 		s.given++

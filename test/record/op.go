@@ -124,6 +124,9 @@ func shardOf(name string, shards int) int {
 	return int(binary.BigEndian.Uint64(sum[:]) % uint64(shards))
 }
 
+// foreign reports whether a record belongs to `lockledger drill faults --profile`, which may load the cluster beside the recorder.
+func foreign(name string) bool { return strings.HasPrefix(name, "drill/") }
+
 // oneOf reports whether a word is among those of a list with spaces between.
 func oneOf(word, list string) bool {
 	for w := range strings.FieldsSeq(list) {
