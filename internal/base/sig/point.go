@@ -10,7 +10,7 @@ import (
 // point is x/z, y/z with t = xy/z, as in RFC 8032, section 5.1.4.
 type point struct{ x, y, z, t fp.Elt }
 
-// addend is a point ready to be added: y+x, y-x and 2dxy.
+// addend is a point ready to be added: (y+x)/2, (y-x)/2 and dxy, each below the field's prime. The halves save doubling z.
 type addend struct{ sum, difference, product fp.Elt }
 
 // table has a row for each digit of a scalar, with the point's multiples by 1 to
@@ -23,6 +23,11 @@ type table struct {
 var (
 	one      = fp.Elt{1}
 	identity = point{y: one, z: one}
+	nothing  = identity.addend()
+	oneHalf  = func() (h fp.Elt) {
+		fp.Inv(&h, &fp.Elt{2})
+		return h
+	}()
 	// curveD is -121665/121666.
 	curveD = func() (d fp.Elt) {
 		fp.Inv(&d, &fp.Elt{0x42, 0xdb, 0x01})
@@ -81,13 +86,17 @@ func (p *point) addend() (a addend) {
 	fp.Sub(&a.difference, &p.y, &p.x)
 	fp.Mul(&a.product, &p.x, &p.y)
 	fp.Mul(&a.product, &a.product, &curveD)
-	fp.Add(&a.product, &a.product, &a.product)
+	fp.Mul(&a.sum, &a.sum, &oneHalf)
+	fp.Mul(&a.difference, &a.difference, &oneHalf)
+	fp.Modp(&a.sum)
+	fp.Modp(&a.difference)
+	fp.Modp(&a.product)
 	return a
 }
 
 // add adds or subtracts. The formula holds for any two points.
 func (p *point) add(a *addend, subtract bool) {
-	sum, difference, f, g := &a.sum, &a.difference, new(fp.Elt), new(fp.Elt)
+	sum, difference, f, g := &a.sum, &a.difference, new(fp.Elt), new(p.z)
 	h, e := p.y, p.x
 	if subtract {
 		sum, difference = difference, sum
@@ -96,7 +105,6 @@ func (p *point) add(a *addend, subtract bool) {
 	fp.Mul(&h, &h, sum)
 	fp.Mul(&e, &e, difference)
 	fp.Mul(f, &p.t, &a.product)
-	fp.Add(g, &p.z, &p.z)
 	fp.AddSub(&h, &e)
 	fp.AddSub(g, f)
 	if subtract {
@@ -106,6 +114,18 @@ func (p *point) add(a *addend, subtract bool) {
 	fp.Mul(&p.y, g, &h)
 	fp.Mul(&p.z, f, g)
 	fp.Mul(&p.t, &e, &h)
+}
+
+// addPoint adds one that is in no table, and so has a z of its own.
+func (p *point) addPoint(q *point) {
+	var a addend
+	fp.Add(&a.sum, &q.y, &q.x)
+	fp.Sub(&a.difference, &q.y, &q.x)
+	fp.Mul(&a.product, &q.t, &curveD)
+	fp.Add(&a.product, &a.product, &a.product)
+	fp.Mul(&p.z, &p.z, &q.z)
+	fp.Add(&p.z, &p.z, &p.z)
+	p.add(&a, false)
 }
 
 // newTable takes two inversions in all, since each costs as much as thirty additions.
@@ -152,23 +172,55 @@ func (p *point) double() {
 	fp.Mul(&p.z, &f, &g)
 }
 
-// addTimes adds or subtracts n times a table's point, for n below 2^254.
-func (p *point) addTimes(t *table, n *[32]byte, subtract bool) {
-	// Fetched first, the addends wait for memory together.
-	var addends [64]addend
-	var negative [64]bool
-	used, carry, half := 0, 0, 1<<(t.bits-1)
-	for row := range 256 / t.bits {
+// maxRows is that of a table with the fewest bits.
+const maxRows = 64
+
+func (t *table) rows() int { return 256 / t.bits }
+
+// term is an addend, and 1 if it is to be subtracted.
+type term struct {
+	*addend
+	subtract uint8
+}
+
+// appendTerms appends those whose sum is n times the table's point, or its negative. N must be below 2^254.
+func (t *table) appendTerms(terms []term, n *[32]byte, subtract uint8) []term {
+	carry, half := 0, 1<<(t.bits-1)
+	for row := range t.rows() {
 		at := row * t.bits
 		digit := int(n[at/8])>>(at%8)&(2*half-1) + carry
 		carry = (digit + half) >> t.bits
 		digit -= carry << t.bits
-		if digit != 0 {
-			addends[used], negative[used] = t.addends[row*half+max(digit, -digit)-1], digit < 0
-			used++
+		if negative := digit >> 31; digit != 0 { // all ones if it is, since a branch would be mispredicted half of the time
+			terms = append(terms, term{&t.addends[row*half+(digit^negative)-negative-1], subtract ^ uint8(negative&1)})
 		}
 	}
-	for i := range used {
-		p.add(&addends[i], subtract != negative[i])
+	return terms
+}
+
+// equation stands for sB - kA, where key has the multiples of A.
+type equation struct {
+	s, k [32]byte
+	key  *table
+}
+
+func (e *equation) rows() int { return baseTable().rows() + e.key.rows() }
+
+func (e *equation) appendTerms(terms []term) []term {
+	return e.key.appendTerms(baseTable().appendTerms(terms, &e.s, 0), &e.k, 1)
+}
+
+func sumInTurn(sums []point, equations []equation) {
+	var terms [2 * maxRows]term
+	var addends [len(terms)]addend
+	for i := range equations {
+		terms := equations[i].appendTerms(terms[:0])
+		for n, t := range terms { // fetched first, they wait for memory together
+			addends[n] = *t.addend
+		}
+		sums[i] = identity
+		for n, t := range terms {
+			sums[i].add(&addends[n], t.subtract == 1)
+		}
 	}
 }

@@ -50,17 +50,15 @@ func (ts *tables) of(key PublicKey) *table {
 // encoding of sB - kA, as it is in an honest signature. ZIP-215 accepts all those
 // and a few more, so false decides nothing.
 func (ts *tables) exact(statements []Statement) []bool {
-	exact, sums := make([]bool, len(statements)), make([]point, 0, 8)
+	exact, equations := make([]bool, len(statements)), make([]equation, 0, 3) // a usual certificate fits on the stack
 	for i := range statements {
 		c := &statements[i]
-		if t, s := ts.of(c.Key), (*[32]byte)(c.Signature[32:]); t != nil && scalar.ScMinimalVartime(s[:]) {
-			sum := identity
-			sum.addTimes(baseTable(), s, false)
-			sum.addTimes(t, new(c.challenge()), true)
-			exact[i], sums = true, append(sums, sum)
+		if t, s := ts.of(c.Key), [32]byte(c.Signature[32:]); t != nil && scalar.ScMinimalVartime(s[:]) {
+			exact[i], equations = true, append(equations, equation{s, c.challenge(), t})
 		}
 	}
-	if len(sums) > 0 {
+	sums := append(make([]point, 0, 3), make([]point, len(equations))...)
+	if sumEach(sums, equations); len(sums) > 0 {
 		normalize(sums)
 	}
 	for i := range statements {

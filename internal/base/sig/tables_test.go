@@ -31,6 +31,8 @@ func FuzzTablesAgreeWithTheLibrary(f *testing.F) {
 
 func TestTablesMultiplyAsTheLibraryDoes(t *testing.T) {
 	random := rand.NewChaCha8([32]byte{1})
+	var equations []equation
+	var want [][32]byte
 	for key := range byte(4) {
 		public := NewPrivateKey([32]byte{key}).Public()
 		base, err := curve.NewEdwardsPoint().SetCompressedY((*curve.CompressedEdwardsY)(&public))
@@ -38,22 +40,38 @@ func TestTablesMultiplyAsTheLibraryDoes(t *testing.T) {
 			t.Fatal(err)
 		}
 		multiples := newTable(public, 4<<(key%2))
-		for i := range 512 {
-			// The first 256 use every entry of the table, and every carry.
-			n := [32]byte(bytes.Repeat([]byte{byte(i)}, 32))
+		// The first 256 use every entry of the table, and every carry.
+		number := func(i int) *scalar.Scalar {
+			n := bytes.Repeat([]byte{byte(i)}, 32)
 			if i >= 256 {
-				_, _ = random.Read(n[:])
+				_, _ = random.Read(n)
 			}
-			n[31] &= 0x1f
-			s, err := scalar.NewFromBytesModOrder(n[:])
+			n[31] &= 0x0f
+			s, err := scalar.NewFromCanonicalBytes(n)
 			if err != nil {
 				t.Fatal(err)
 			}
-			got, want := []point{identity, identity}, curve.NewEdwardsPoint().Mul(base, s)
-			got[0].addTimes(multiples, &n, false)
-			got[1].addTimes(multiples, &n, true)
-			if normalize(got); got[0].encode() != encode(want) || got[1].encode() != encode(want.Neg(want)) {
-				t.Fatalf("%x times %v is wrong", n, public)
+			return s
+		}
+		for i := range 512 {
+			s, k, e := number(i*int(key)%512), number(i), equation{key: multiples}
+			_, _ = s.ToBytes(e.s[:]), k.ToBytes(e.k[:])
+			sum := curve.NewEdwardsPoint().DoubleScalarMulBasepointVartime(k, curve.NewEdwardsPoint().Neg(base), s)
+			equations, want = append(equations, e), append(want, encode(sum))
+		}
+	}
+	for together := 1; together <= 17; together++ {
+		for way, sum := range []func([]point, []equation){sumEach, sumInTurn}[:1+1/together] {
+			got := make([]point, len(equations))
+			for at := 0; at < len(got); at += together {
+				end := min(at+together, len(got))
+				sum(got[at:end], equations[at:end])
+			}
+			normalize(got)
+			for i := range got {
+				if got[i].encode() != want[i] {
+					t.Fatalf("way %d, %d together: %x times the base less %x times key %d is wrong", way, together, equations[i].s, equations[i].k, i/512)
+				}
 			}
 		}
 	}

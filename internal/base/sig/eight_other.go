@@ -1,0 +1,5 @@
+//go:build !amd64 || purego
+
+package sig
+
+func sumEach(sums []point, equations []equation) { sumInTurn(sums, equations) }
