@@ -48,19 +48,31 @@ func TestREADMESnippetsRun(t *testing.T) {
 
 func TestTutorialRuns(t *testing.T) {
 	t.Parallel()
-	const page = "../docs/tutorial.md"
 	dir := t.TempDir()
-	must(t, os.WriteFile(filepath.Join(dir, "pay.go"), []byte(snippets(t, page, "go")), 0o600))
-	_, steps, ok := strings.Cut(snippets(t, page, "sh"), "lockledger up --dir cluster\n")
+	_, steps, ok := strings.Cut(buildProgram(t, "../docs/tutorial.md", dir, "pay"), "lockledger up --dir cluster\n")
 	if !ok {
 		t.Fatal("the tutorial starts no cluster")
 	}
-	const build = "go build pay.go\n" // the reader's directory is inside the module, and this one is not
-	if !strings.Contains(steps, build) {
-		t.Fatal("the tutorial builds no program")
+	runBesideCluster(t, dir, steps)
+}
+
+func TestTheGuideToElectingALeaderRuns(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	runBesideCluster(t, dir, "trap 'kill -9 $ann $bo 2>/dev/null || true' EXIT\n"+buildProgram(t, "../docs/leader.md", dir, "elect"), "--witnesses", "3")
+}
+
+// buildProgram builds a page's Go program in dir, and returns the page's other commands.
+// The reader's directory is inside the module, and dir is not.
+func buildProgram(t *testing.T, page, dir, name string) (steps string) {
+	program := filepath.Join(dir, name)
+	must(t, os.WriteFile(program+".go", []byte(snippets(t, page, "go")), 0o600))
+	before, after, ok := strings.Cut(snippets(t, page, "sh"), "go build "+name+".go\n")
+	if !ok {
+		t.Fatalf("%s builds no program", page)
 	}
-	output(t.Context(), t, nil, "go", "build", "-o", filepath.Join(dir, "pay"), filepath.Join(dir, "pay.go"))
-	runBesideCluster(t, dir, strings.Replace(steps, build, "", 1))
+	output(t.Context(), t, nil, "go", "build", "-o", program, program+".go")
+	return before + after
 }
 
 func TestTheGuideToTheEndOfADayRuns(t *testing.T) {

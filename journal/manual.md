@@ -105,3 +105,17 @@ The table that was kept above had grown to about 130 rows, and it was wrong. It 
 | Correct it by hand | Not done. That is how it had been kept until then. |
 | Generate it from the constants and their comments | Not built. It needs a generator and a test that the page is current, and cannot give the times that are computed from a lease. The page would only repeat the comments. |
 | Delete it, and give each core a `timers.go` | Chosen. The file is the overview, and cannot differ from the code. The page keeps what no comment can show: the list of timers on which safety depends. |
+
+## Three paths, in 0.6.0
+
+By then the manual had 77,000 words in 36 pages, and a reader had to know which page to open. A review asked for one path of about 3,000 words for workers, one for operators and one for auditors.
+
+We thought of cutting the reference pages down to such paths. But the first attempt above had shown that their length is their number of facts, and those still hold.
+So each path is a new page of about 650 words, with the decisions in their order and a table of what you see, why, and what to do. It links to the reference for the rest. No newcomer has read them.
+
+About twenty caveats of old releases stood in eight pages, where every new reader had to step over them. They are now on one page, which a new cluster's owner can skip.
+
+The glossary's first table had 67 words, and now has the 21 that everybody meets. *Claim*, *echo*, *job*, *cut* and *stamp* each had a second meaning. The manual now uses one, and the other is listed as a name in the code and the formats.
+We did not rename those, since outsiders' verifiers follow the formats' names. *Certificate* keeps two meanings, because both are the ordinary word in their fields.
+
+`lockledger_agent`, a second name of the Python package, stays: 0.5.0's manual offered it, and it is three lines. `ErrLapsed` and `firstTried` had no effect, and went.
