@@ -27,4 +27,4 @@ Each is one run on a busy machine, against three witnesses.
 
 That is about 250 bytes a record and 280 MiB besides. Of the 250, 192 are the record with its last entry, which a replay does need. `export` and `restore` still hold the values.
 
-**Peeks came later, and do read values.** That was [a bug](bugs/backup-blames-a-peek.md). A backup that meets one at a longer value starts again with whole ledgers, and gains nothing.
+**Peeks came later, and at first hashed values.** That was [a bug](bugs/backup-blames-a-peek.md). If a root differs in an outline, the backup starts again with whole ledgers, and only those accuse.

@@ -8,6 +8,7 @@ Found by an independent test, before any release had either feature.
 
 **Fix.** An outline accuses nobody. If a root differs there, the backup starts again with whole ledgers, and only those judge the batch. That also covers any later rule that reads a value.
 
-**What is left.** Where longer values are peeked at or watched all day, each backup reads its checkpoint twice, and needs a witness's memory. A sight whose leaf had the content's hash in place of the value would end that. It changes the checks in four languages.
+That alone had each backup read its checkpoint twice where longer values are peeked at all day. So a sight now names its record, and its leaf has the content's hash, which the record's last entry has already.
+A peek's replay then hashes no value. The value's own hash would not have done, since no ledger keeps that.
 
-**Test.** The end of `peek.txtar`.
+**Tests.** The end of `peek.txtar`, and `TestAnOutlineReplaysAndUndoesEveryBatch`, whose log now has peeks.

@@ -1,6 +1,6 @@
 // A part: all that one batch has for one session.
 import { climb, leaf, readPath, sha256, treeRoot, zeroHash } from "./crypto.js";
-import { type Content, entryHash, type Item, readContent, readItem, shows } from "./lock.js";
+import { type Content, entryHash, type Item, readContent, readItem, shows, valueHash } from "./lock.js";
 import { type Reader, successor } from "./reader.js";
 
 /** The part of a stamp that follows its session. */
@@ -57,15 +57,17 @@ export const readEcho = (r: Reader) =>
   r.encoded(() => ({ first: r.literal("\x04"), op: r.u64(), answer: r.u8(0, 25), tag: r.take(16) }));
 
 /** `home` is the encoded Ref of the request that decides a pin. */
-export const readSight = (r: Reader) =>
-  r.encoded(() => ({
+export function readSight(r: Reader) {
+  const head = r.encoded(() => ({
     first: r.literal("\x05"),
     op: r.u64(),
     tag: r.take(16),
     version: r.u64(),
     home: r.optional(() => r.take(2 + 40 + 8)),
-    value: r.optional(() => r.bytes()),
   }));
+  const content = readContent(r);
+  return { ...head, ...content, leaf: sha256(head.encoded, sha256(valueHash(content), content.name)) };
+}
 
 export function readPart(r: Reader) {
   const stamp = readStamp(r);
@@ -80,7 +82,7 @@ export function readPart(r: Reader) {
       continue;
     }
     if (r.peek() === 0x04 || r.peek() === 0x05) {
-      leaves.push(sha256((r.peek() === 0x04 ? readEcho(r) : readSight(r)).encoded));
+      leaves.push(r.peek() === 0x04 ? sha256(readEcho(r).encoded) : readSight(r).leaf);
       leastRules = Math.max(leastRules, 5);
       continue;
     }

@@ -3,7 +3,7 @@ package ledger
 import "github.com/lockledger/lockledger/internal/protocol/wire"
 
 // An entry has only the hash of a value, the limits go by its length, and a job reads it only if it is short enough to be a number.
-// So a ledger can replay and check every batch without the longer values, but for one that peeks at such a value. See journal/backup-in-outline.md.
+// So a ledger can replay and check every batch without the longer values. See journal/backup-in-outline.md.
 
 // zeros stand for those values.
 var zeros [wire.MaxValue]byte
@@ -18,5 +18,5 @@ func (l *Ledger) Outline() {
 // Outline has the Loader make an outline. It must come before the first chunk.
 func (ld *Loader) Outline() { ld.item.l.Outline() }
 
-// IsOutline reports whether a batch may fail its replay here only for want of a value.
+// IsOutline reports whether the ledger lacks values, and so must accuse nobody.
 func (l *Ledger) IsOutline() bool { return l.table.outline }

@@ -20,10 +20,16 @@ func (l *Ledger) sight(s *session, op *wire.Op) wire.Answer {
 	if refusal := l.refusal(s, asked, hashes); refusal != 0 {
 		return refusal
 	}
-	found := l.peek(op.Name, hashes[0])
-	l.touch(s).Sight(&wire.Sight{
-		Op: op.Number, Tag: op.Tag(), Version: found.Shown(), Home: l.homeOf(l.table.find(op.Name, hashes[0])), HasValue: found.HasValue, Value: found.Value,
-	})
+	found, r := l.peek(op.Name, hashes[0]), l.table.find(op.Name, hashes[0])
+	seen := &wire.Sight{Op: op.Number, Tag: op.Tag(), Version: found.Shown(), Home: l.homeOf(r)}
+	if seen.Content = (wire.Content{Name: op.Name, HasValue: found.HasValue, Value: found.Value}); !found.HasValue {
+		l.touch(s).Sight(seen, seen.Content.Hash())
+		return 0
+	}
+	if r.headless { // a write may wait for its hash
+		l.needHead(r)
+	}
+	l.touch(s).Sight(seen, *r.last.Content())
 	return 0
 }
 

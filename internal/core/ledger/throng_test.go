@@ -106,7 +106,7 @@ func (g *throng) request() wire.Op {
 	return op
 }
 
-// body closes what the last one opened, and releases it in case a commit is refused.
+// body closes what the last one opened, releases it in case a commit is refused, and peeks at what that has left.
 func (g *throng) body() wire.Body {
 	body := wire.Body{Settles: g.Settle(g.Ledger.Tip())}
 	if g.rand.IntN(8) == 0 {
@@ -115,7 +115,7 @@ func (g *throng) body() wire.Body {
 	for n, c := range g.clients {
 		var ops []wire.Op
 		for _, op := range g.open[n] {
-			ops = append(ops, g.closing(op), lt.Release(op.Number))
+			ops = append(ops, g.closing(op), lt.Release(op.Number), peekAt(string(op.Claims[0].Name)))
 		}
 		g.open[n] = nil
 		for range g.rand.IntN(10) {

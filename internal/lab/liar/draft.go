@@ -225,7 +225,8 @@ func (p *part) encode() ([]byte, sig.Hash) {
 		case it.Answer == wire.Echoed:
 			w.Echo(it.Echo())
 		case it.Answer == wire.Sighted:
-			w.Sight(new(it.Sight()))
+			s := it.Sight()
+			w.Sight(&s, s.Content.Hash())
 		case it.Answer != 0:
 			w.Outcome(it.Op, it.Answer)
 		case it.Kind.Grants():

@@ -261,8 +261,9 @@ func echoItem(op uint64, a wire.Answer, tag wire.Tag) (it wire.Item) {
 	return it
 }
 
-func sightItem(tag wire.Tag, value string, home *wire.Ref) (it wire.Item) {
-	it.Op, it.Answer, it.Value = 2, wire.Sighted, encode(&wire.Sight{Op: 2, Tag: tag, Version: 3, Home: home, HasValue: value != "", Value: []byte(value)})
+func sightItem(tag wire.Tag, name, value string, home *wire.Ref) (it wire.Item) {
+	content := wire.Content{Name: []byte(name), HasValue: value != "", Value: []byte(value)}
+	it.Op, it.Answer, it.Value = 2, wire.Sighted, encode(&wire.Sight{Op: 2, Tag: tag, Version: 3, Home: home, Content: content})
 	return it
 }
 
@@ -280,7 +281,13 @@ func leafBytes(it wire.Item) []byte {
 
 func (p part) leaves() (leaves []sig.Hash) {
 	for _, it := range p.items {
-		leaves = append(leaves, sha256.Sum256(leafBytes(it)))
+		hashed := leafBytes(it)
+		if it.Answer == wire.Sighted {
+			s := it.Sight()
+			content := s.Content.Hash()
+			hashed = slices.Concat(hashed[:len(hashed)-len(encode(&s.Content))], content[:])
+		}
+		leaves = append(leaves, sha256.Sum256(hashed))
 	}
 	return leaves
 }

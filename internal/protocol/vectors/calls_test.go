@@ -490,7 +490,7 @@ func (all *calls) ofPeeks() {
 	home, next := &wire.Ref{Session: stranger.Session, Op: 7}, &wire.Ref{Session: stranger.Session, Op: 8}
 	// Each is in the batch with that index.
 	seen := func(index uint64, value string, home *wire.Ref) clipped {
-		p := partOf(busy, sightItem(peek.Tag(), value, home))
+		p := partOf(busy, sightItem(peek.Tag(), payee, value, home))
 		return clipped{under(showAt(0, p), func(h *wire.Header) { h.Rules, h.Shard, h.Index = 5, 1, index }).Place, p, []int{1}}
 	}
 	asked := func(shard uint16, nonce wire.Nonce, home *wire.Ref, a wire.Answer) clipped {
@@ -500,12 +500,12 @@ func (all *calls) ofPeeks() {
 	all.add("a peek", peek, seen(5, "100", nil)).sees("100")
 	all.add("a peek at no value", peek, seen(5, "", nil)).sees("")
 	all.add("a peek with no proof", peek).answers(verify.Unproved)
-	all.add("an old peek", peek, clip(1, sightItem(old.Tag(), "90", nil))).fails("call")
-	all.add("a peek at another record", peek, clip(1, sightItem(new(with(peek, func(op *wire.Op) { op.Name = []byte(payer) })).Tag(), "90", nil))).fails("call")
-	all.add("a peek in another shard", peek, clip(0, sightItem(peek.Tag(), "90", nil))).fails("call")
+	all.add("an old peek", peek, clip(1, sightItem(old.Tag(), payee, "90", nil))).fails("call")
+	all.add("a peek at another record", peek, clip(1, sightItem(new(with(peek, func(op *wire.Op) { op.Name = []byte(payer) })).Tag(), payer, "90", nil))).fails("call")
+	all.add("a peek in another shard", peek, clip(0, sightItem(peek.Tag(), payee, "90", nil))).fails("call")
 	all.add("a grant for a peek", peek, clip(1, granting(0, payee, lock.Read, lock.Shared), echoOf(peek, 0))).fails("call")
 	get := locking(wire.Get, lock.Shared, payee)
-	all.add("a peek for a Get", get, clip(1, sightItem(get.Tag(), "90", nil), echoOf(get, 0))).fails("call")
+	all.add("a peek for a Get", get, clip(1, sightItem(get.Tag(), payee, "90", nil), echoOf(get, 0))).fails("call")
 	all.add("a peek that is forbidden", peek, clip(1, echoOf(peek, wire.Forbidden))).answers(wire.Forbidden)
 	all.add("a peek at a pin", peek, pinned).answers(verify.Unproved)
 	all.add("the pin's home is open", peek, pinned, asked(0, peek.Nonce, home, wire.Busy)).sees("100")

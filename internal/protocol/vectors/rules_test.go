@@ -53,7 +53,7 @@ func underRules() []piece {
 	}
 	honest, cheat, novel := deliver(partOf(taken)), deliver(partOf(stale)), answering(unknownAnswer, 0)
 	echoing := func(grant wire.Item, a wire.Answer) wire.Delivery {
-		return deliver(partOf(busy, echoItem(busy.Op, a, wire.Tag{1}), grant, sightItem(wire.Tag{3}, "5", &wire.Ref{Op: 1}), sightItem(wire.Tag{4}, "", nil), echoItem(grant.Op, 0, wire.Tag{2})))
+		return deliver(partOf(busy, echoItem(busy.Op, a, wire.Tag{1}), grant, sightItem(wire.Tag{3}, payer, "5", &wire.Ref{Op: 1}), sightItem(wire.Tag{4}, payer, "", nil), echoItem(grant.Op, 0, wire.Tag{2})))
 	}
 	fork := func(rules uint16, e wire.Epoch) *evidence.Fork {
 		a := header(func(h *wire.Header) { h.Rules, h.Epoch = rules, e })

@@ -32,7 +32,7 @@ func (l *Leaf) Hash() sig.Hash {
 	case Echoed:
 		return new(l.Echo()).Hash()
 	case Sighted:
-		return sig.Sum(l.Value)
+		return new(l.Sight()).Hash()
 	}
 	return l.Entry.Hash()
 }

@@ -13,21 +13,33 @@ type Sight struct {
 	Tag     Tag    // of the Peek, whose nonce may be zero
 	Version uint64 // as callers see it
 	// Home is set if a pin holds the record exclusively. The value is then out of date if that request has decided.
-	Home     *Ref
-	HasValue bool
-	Value    []byte
+	Home *Ref
+	Content
 }
 
 // Code implements codec.Format.
 func (s *Sight) Code(c *codec.Coder) {
+	s.codeHead(c)
+	s.Content.Code(c)
+}
+
+func (s *Sight) codeHead(c *codec.Coder) {
 	c.Tag(tagSight)
 	codec.U64(c, &s.Op)
 	c.Fixed(s.Tag[:])
 	codec.U64(c, &s.Version)
 	codec.Optional(c, &s.Home, (*Ref).Code)
-	if c.Bool(&s.HasValue); s.HasValue {
-		c.Bytes(&s.Value)
-	}
+}
+
+// Hash is the sight's leaf.
+func (s *Sight) Hash() sig.Hash { return s.hashWith(s.Content.Hash()) }
+
+// hashWith binds the content by the hash that the record's entries have. So a replay neither reads nor hashes the value.
+func (s *Sight) hashWith(content [32]byte) sig.Hash {
+	var room [128]byte
+	c := codec.Writer(room[:0])
+	s.codeHead(&c)
+	return sig.Sum(append(c.Rest(), content[:]...))
 }
 
 // Outlasts reports whether a sight has no pin that an earlier one had. It then stands, if both came after the call began.
@@ -46,15 +58,15 @@ func sizeOfSight(b []byte) int {
 const Sighted Answer = 0x81
 
 // Sight returns the sight that a Sighted item is. Its value lies in the item's part.
-func (it *Item) Sight() (s Sight) {
-	c := codec.Reader(it.Value)
+func (it *Item) Sight() Sight { return readSight(it.Value) }
+
+func readSight(checked []byte) (s Sight) {
+	c := codec.Reader(checked)
 	s.Code(&c)
 	return s
 }
 
-// Sight adds a sight.
-func (w *PartWriter) Sight(s *Sight) {
-	encoded := codec.Append(make([]byte, 0, 96+len(s.Value)), s)
-	copy(w.extend(len(encoded)), encoded)
-	w.leaves = append(w.leaves, sig.Sum(encoded))
+// Sight adds a sight, given the hash of its content.
+func (w *PartWriter) Sight(s *Sight, content [32]byte) {
+	w.buf, w.leaves = codec.Append(w.buf, s), append(w.leaves, s.hashWith(content))
 }

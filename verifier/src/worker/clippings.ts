@@ -39,7 +39,7 @@ function readLeaf(r: Reader) {
   const item = echo || sight ? undefined : readItem(r);
   const content = item?.before && readContent(r);
   const [encoded, middle] = [r.since(start), r.at];
-  const root = readItemPath(r)(item ? entryHash(item) : sha256(encoded));
+  const root = readItemPath(r)(item ? entryHash(item) : (sight?.leaf ?? sha256(encoded)));
   return { echo, sight, item, content, encoded, root, path: r.since(middle) };
 }
 

@@ -64,9 +64,12 @@ final class Clippings {
         roots.add(r.climbWide(Bytes.hash(r.since(start))));
       } else if (r.peek() == 5) {
         r.take(9);
-        sights.add(new Sight(place.header, r.take(16), r.number(8), r.take(50 * r.within(1, 0, 1)),
-            r.within(1, 0, 1) == 1 ? r.take(r.number(4)) : null));
-        roots.add(r.climbWide(Bytes.hash(r.since(start))));
+        Bytes tag = r.take(16);
+        long version = r.number(8);
+        Bytes home = r.take(50 * r.within(1, 0, 1)), head = r.since(start), name = r.take(r.within(4, 1, 256));
+        Bytes value = r.within(1, 0, 1) == 1 ? r.take(r.number(4)) : null;
+        sights.add(new Sight(place.header, tag, version, home, value));
+        roots.add(r.climbWide(Bytes.hash(head, Entry.contentHash(name, value))));
       } else {
         Entry entry = Entry.readItem(r);
         Bytes item = r.since(start);

@@ -105,8 +105,9 @@ def certified(trust: Trust, then: list[Cluster], proof: bytes) -> tuple[list[Ech
                 roots.add(r.climb_wide(hash_of(r.since(start))))
             elif r.peek() == 5:
                 _, tag, version, home = r.take(9), r.take(16), r.number(8), r.take(50 * r.number(1, 1))
-                sights.append(Sight(place.header, tag, version, home, r.take(r.number(4)) if r.number(1, 1) else None))
-                roots.add(r.climb_wide(hash_of(r.since(start))))
+                head, (name, value) = r.since(start), _read_content(r)
+                sights.append(Sight(place.header, tag, version, home, value))
+                roots.add(r.climb_wide(hash_of(head, content_hash(name, value))))
             else:
                 entry, leaf = _read_item(r)
                 item, start = r.since(start), r.at
@@ -187,6 +188,8 @@ def _read_item(r: Reader) -> tuple[Entry, bytes]:
     distances = (t and (following - t) % 2**32 for t in (ticket, oldest, oldest_exclusive, ticket))
     leaf = hash_of(_ENTRY.pack(step, prev, content, either, following, *distances, holders, op, claim, latest_send))
     after = Summary(content, version, floor, following, oldest, oldest_exclusive, ticket, holders, latest_send)
-    name = r.take(r.number(4, 256, 1))
-    value = r.take(r.number(4)) if r.number(1, 1) else None
-    return Entry(kind, step & 15, ticket, op, claim, after, before, name, value), leaf
+    return Entry(kind, step & 15, ticket, op, claim, after, before, *_read_content(r)), leaf
+
+
+def _read_content(r: Reader) -> tuple[bytes, bytes | None]:
+    return r.take(r.number(4, 256, 1)), r.take(r.number(4)) if r.number(1, 1) else None
