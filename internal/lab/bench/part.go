@@ -1,9 +1,12 @@
 package bench
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 )
 
 // Part is one machine's share of a workload. Parts own disjoint records,
@@ -43,3 +46,25 @@ func (p Part) rank(i int) int { return i*p.count() + p.index }
 
 // clients is how many clients the part opens.
 func (p Part) clients(w Workload) int { return max(p.share(w.Clients), 1) }
+
+// meetEvery is how often a part looks for the others, and so about how far apart they start.
+const meetEvery = 20 * time.Millisecond
+
+// Meet returns once every part has called it with the same name. They count themselves in a record.
+func (b *Bench) Meet(ctx context.Context, name string) error {
+	c, ok := b.clients[0].(Applier)
+	if !ok {
+		return errors.New("this service has no record in which parts can meet")
+	}
+	names, parts := []string{"bench/together/" + name}, int64(b.Part.count())
+	come, err := c.Apply(ctx, Request{Names: names, Exclusive: true}, []int64{1}, nil)
+	if err == nil && come[0] > parts {
+		return fmt.Errorf("%d parts have already met as %q; give each run a new name", parts, name)
+	}
+	defer everySecond(func() { b.progress("waiting for the other parts") })()
+	for err == nil && come[0] < parts {
+		time.Sleep(meetEvery)
+		come, err = c.Get(ctx, names, come[:0])
+	}
+	return err
+}

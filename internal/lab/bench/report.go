@@ -3,6 +3,7 @@ package bench
 import (
 	"fmt"
 	"strings"
+	"time"
 )
 
 // Report is the outcome of a run; docs/bench.md describes its figures.
@@ -22,6 +23,8 @@ type Report struct {
 type PhaseReport struct {
 	Phase
 	Calls
+	Began         time.Time   `json:"began"`
+	DoneS         float64     `json:"done_after_s"` // when the last job that was due in it ended
 	Grants        int64       `json:"grants"`
 	Achieved      float64     `json:"achieved_grants_per_s"`
 	TransfersPerS float64     `json:"transfers_per_s"`

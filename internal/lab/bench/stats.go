@@ -33,6 +33,7 @@ func (c *classStats) add(toGrant, toAck time.Duration) {
 type phaseStats struct {
 	grants, transfers, handOffs, collections atomic.Int64
 	errors, queued, backlog, unserved        atomic.Int64
+	done                                     atomic.Int64
 	classes                                  [classes]classStats
 	lateness                                 recorder
 }
@@ -88,6 +89,7 @@ func (r *run) phaseReport(phase int, before, after usage) PhaseReport {
 	p := PhaseReport{Phase: r.phases[phase], LongestGapMs: millis(time.Duration(r.stats.gaps[phase].Load()))}
 	p.GrantsPerS /= float64(r.Part.count())
 	p.HotWaiters = r.Part.share(p.HotWaiters)
+	p.Began = r.start.Add(r.begin(phase))
 	var toGrant, toAck [classes]samples
 	var lateness samples
 	var handOffs, saved int64
@@ -99,6 +101,7 @@ func (r *run) phaseReport(phase int, before, after usage) PhaseReport {
 		p.Backlog += s.backlog.Load()
 		p.Unserved += s.unserved.Load()
 		p.Collections += s.collections.Load()
+		p.DoneS = max(p.DoneS, (time.Duration(s.done.Load()) - r.begin(phase)).Seconds())
 		handOffs += s.handOffs.Load()
 		saved += s.transfers.Load()
 		lateness.merge(&s.lateness)

@@ -1,0 +1,11 @@
+# Where the time goes on separate machines
+
+## The questions
+
+One machine cannot answer these, since its hops take no time and it lacks the cores for 25,000 verifying workers.
+
+1. What do the machines themselves allow: a round trip, idle and beside the load, packets and bytes a second, and a sync?
+2. [A round took 14 ms](agents-on-separate-machines.md) in the burst, where five hops need 5, with servers under two cores each. Where does the rest go?
+3. 25,000 workers behind agents got 210,000 of the burst's 400,000. Was that the small packets, as we guessed?
+
+The smallest cluster for the third has five witnesses, two coordinators, eight agents and eight machines for the workers.
