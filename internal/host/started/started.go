@@ -21,3 +21,6 @@ type Call struct {
 
 // Calls is set by the public package, to a value with the methods in its started.go. Their types cannot be named here.
 var Calls any
+
+// Course is set by the public package too. It is session.Request's for a committed grant, so that a benchmark can trace it.
+var Course func(grant any) (granted, saved uint64, queued bool)

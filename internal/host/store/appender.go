@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/base/trace"
 	"github.com/lockledger/lockledger/internal/host/store/vfs"
 )
 
@@ -40,6 +41,7 @@ func (w *appender) flush(n int) error {
 		if err := w.file.Flush(w.written, size); err != nil {
 			return s.fail(err)
 		}
+		trace.Note(trace.Saved, size)
 		w.written += size
 		w.room = max(w.room, w.written)
 	}

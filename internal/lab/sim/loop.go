@@ -131,4 +131,4 @@ func (l *loop) beside(least, most time.Duration, work, done func()) {
 	})
 }
 
-func (l *loop) Reached(core.Stage, int64) {}
+func (l *loop) Reached(core.Stage, uint64, int64) {}

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/lockledger/lockledger/internal/base/durable"
+	"github.com/lockledger/lockledger/internal/base/trace"
 	"github.com/lockledger/lockledger/internal/core"
 	"golang.org/x/sys/unix"
 )
@@ -47,6 +48,7 @@ func (d osDir) Close() error {
 func (d osDir) path(name string) string { return filepath.Join(d.Name(), name) }
 
 func (d osDir) open(name string, flag int) (File, error) {
+	defer trace.Disk(trace.Names, trace.Now())
 	f, err := os.OpenFile(d.path(name), os.O_RDWR|flag, 0o600)
 	if err != nil {
 		return nil, d.explain(asDamage(err))
@@ -69,8 +71,26 @@ func asDamage(err error) error {
 
 func (d osDir) Create(name string) (File, error) { return d.open(name, os.O_CREATE|os.O_EXCL) }
 func (d osDir) Open(name string) (File, error)   { return d.open(name, 0) }
-func (d osDir) Rename(from, to string) error     { return os.Rename(d.path(from), d.path(to)) }
-func (d osDir) Remove(name string) error         { return os.Remove(d.path(name)) }
+
+func (d osDir) Rename(from, to string) error {
+	defer trace.Disk(trace.Names, trace.Now())
+	return os.Rename(d.path(from), d.path(to))
+}
+
+func (d osDir) Remove(name string) error {
+	defer trace.Disk(trace.Names, trace.Now())
+	return os.Remove(d.path(name))
+}
+
+func (f osFile) Truncate(size int64) error {
+	defer trace.Disk(trace.Names, trace.Now())
+	return f.File.Truncate(size)
+}
+
+func (f osFile) WriteAt(b []byte, offset int64) (int, error) {
+	defer trace.Disk(trace.Write, trace.Now())
+	return f.File.WriteAt(b, offset)
+}
 
 func (d osDir) MakeSubdir(prefix string) (string, error) {
 	path, err := os.MkdirTemp(d.Name(), prefix)
