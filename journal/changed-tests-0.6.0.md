@@ -58,7 +58,8 @@ A test that is wrong may be replaced only by one as strict, and someone who did 
 | `TestTheDiskNeverHoldsMoreThanTheSize`, `TestASizeOfLessThanTwoStatesIsHonoured` | Their values are random, where they were one letter repeated. | As strict. The log is now compressed, and the old values would have filled no archive. The sizes and limits are the same. |
 | `TestOnlyAWholeFileIsRead` | Its later version is 4, where it was 3. | As strict. Version 3 is now that of compressed files. |
 | The reference of the ledger's random tests | An eviction can name a session whose signer has signed nothing, by the hash of its id. | Right. The ledger has done so since rules 4, for the reason at `provedClient`, and the reference lacked it. It compares all that it did before. |
-| `TestAForgottenRecordStartsAgainAboveItsVersion` | It writes all its records before it deletes any. On a starved machine the first was forgotten before the last was written, which rightly started higher. | As strict: it wants the same versions. |
+| `TestAForgottenRecordStartsAgainAboveItsVersion` | It writes all its records before it deletes any. On a starved machine the first was forgotten before the last was written, which rightly started higher. | As strict: it wants the same versions, and every later step is unchanged. |
 | `TestANettingJobIsAllOrNothing` | Each way in has a minute, where all shared one deadline. | As strict. That deadline only bounds a hang. |
 | `books.txtar` | A line's time may be a range. | Right, since a starved machine's witnesses can be over 100 ms apart. It checks every other field as before, and `TestNoWeatherGivesABatchAWrongDate` bounds the ranges. |
 | `TestADiallerOfAnotherReleaseIsRefusedAndLogged` | It is now `TestADiallerThatLacksTheRulesIsRefusedAndLogged`, since [a later release is admitted](rolling-upgrades.md). | As strict about a program that lacks the rules. |
+| `TestAWitnessThatWasStoppedEchoesOnlyAboveItsLastEcho` | It has moved to the scenarios, where the mutants look for their tests. | Stricter. It now also fails if the witness has not resumed in its epoch, when it would prove nothing. Only the wait for the new cluster is longer, as in all scenarios. |

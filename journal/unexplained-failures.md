@@ -21,4 +21,13 @@ Two later tests had each run out of their 45 s once, on crowded cores: `TestTheF
 Later, tests in three unrelated checkouts timed out while other work loaded the one disk. Nodes that were starting had written no log after a minute. A stalled disk may so explain both, but nobody has shown it.
 
 Four tests on real processes failed once, most by running out of time, while they shared four cores with a recorder's load: `TestEachEndingOfAJobIsToldApart`, `TestABadDateWritesNothing`, `TestNoWayToActOrReadOutlastsItsCredential` and `TestAGatewayIsGivenNoValueOnceItsCredentialHasEnded`.
-They passed with more processor time. We take that for the cause, but did not prove it.
+They passed with more processor time.
+
+To tell starvation from a hang, we ran the first of them and `TestABatchKeepsItsOrderAmongOtherCalls`, which had also timed out once, at three low priorities on five full cores. Their clients noted each answer.
+
+| test | beside that load | starved | longest time without an answer |
+|---|---|---|---|
+| the endings, 540 answers one after another | 6 to 12 s | up to 42 s of its 60 | 0.5 s |
+| the batch, in one cluster | 7 to 14 s | up to 59 s, and once out of time at job 2,499 of 3,000 | 2.2 s |
+
+So each is a long chain of rounds under one deadline, and runs out of it while it still advances, once a round takes about a tenth of a second. No run hung. Both are unchanged, since CI gives them cores of their own.
