@@ -1,0 +1,164 @@
+package ledger_test
+
+import (
+	"cmp"
+	"encoding/json"
+	"flag"
+	"math"
+	"os"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/base/codec"
+	"github.com/lockledger/lockledger/internal/core/ledger"
+	"github.com/lockledger/lockledger/internal/protocol/feed"
+	"github.com/lockledger/lockledger/internal/protocol/lock"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+var grantsInBatch = flag.Int("grants", 400, "that BenchmarkWorkloads asks for in each batch; the default is that of the burst")
+
+// A job ends this many batches after its last grant.
+const batchesInRound = 5
+
+// workload is what a replay sees of a file in workloads/.
+type workload struct {
+	Records, Workers, Clients int
+	Value                     int `json:"value_bytes"`
+	MaxValue                  int `json:"max_value_bytes"`
+	Keys                      struct{ Zipf float64 }
+	Mix                       struct{ Transfer float64 }
+	Width                     struct{ Read, Transfer int } `json:"records_per_job"`
+}
+
+// workers is traffic whose jobs meet, wait for their grants, and only then end.
+type workers struct {
+	*traffic
+	workload
+	waiting map[wire.Ref]*working
+	due     [batchesInRound][]*working
+	busy    int // workers
+	owed    int // grants that have yet to be asked for
+	part    wire.Part
+}
+
+type working struct {
+	job
+	lacks int // grants
+}
+
+type deafRecorder struct{}
+
+func (deafRecorder) Begin(*feed.Batch) {}
+func (deafRecorder) Add(*feed.Draft)   {}
+
+func newWorkers(b *testing.B, name string) *workers {
+	w := &workers{waiting: map[wire.Ref]*working{}}
+	text, err := os.ReadFile("../../../workloads/" + name + ".json")
+	if err = cmp.Or(err, json.Unmarshal(text, &w.workload)); err != nil {
+		b.Fatal(err)
+	}
+	w.traffic = started(b, mix{prefix: "bench/"})
+	for key := range w.Records {
+		w.Restore(&ledger.Kept{Name: strconv.AppendInt([]byte(w.prefix), int64(key), 10), Value: w.valueOf(key, 0), Version: 1})
+	}
+	w.EndRestore()
+	w.RecordChanges(deafRecorder{})
+	return w
+}
+
+// valueOf makes one value in N about N times the least, if they are uneven.
+func (w *workers) valueOf(key int, op uint64) []byte {
+	size := max(min(w.Value*1021/(1+key%1021), w.MaxValue), w.Value)
+	return append(strconv.AppendUint(nil, op, 10), make([]byte, size)...)[:size]
+}
+
+func (w *workers) newJob() *working {
+	j, width, flat := &working{job: job{mode: lock.Shared, session: w.random.IntN(w.Clients)}}, cmp.Or(w.Width.Read, 1), 1-w.Keys.Zipf
+	if w.random.Float64() < w.Mix.Transfer {
+		j.mode, width = lock.Exclusive, cmp.Or(w.Width.Transfer, 2)
+	}
+	for len(j.keys) < width {
+		rank := math.Pow(1+w.random.Float64()*(math.Pow(float64(w.Records), flat)-1), 1/flat)
+		if key := int(rank) * 7919 % w.Records; !slices.Contains(j.keys, key) {
+			j.keys = append(j.keys, key)
+		}
+	}
+	slices.SortFunc(j.keys, func(a, b int) int { return cmp.Compare(strconv.Itoa(a), strconv.Itoa(b)) })
+	w.sessions[j.session].ops++
+	j.op, j.lacks = w.sessions[j.session].ops, width
+	return j
+}
+
+func (w *workers) ending(j *working) *wire.Op {
+	if j.mode == lock.Shared {
+		return w.release(&j.job)
+	}
+	op := &wire.Op{Verb: wire.Commit, Number: j.op}
+	for i, key := range j.keys {
+		op.Writes = append(op.Writes, wire.Write{Claim: uint16(i), Value: w.valueOf(key, j.op)})
+	}
+	return op
+}
+
+// nextBody has a run of endings and then one of requests for each client, as a client's frames do.
+func (w *workers) nextBody() *wire.Body {
+	bySession, due := map[int][]byte{}, &w.due[w.Tip().Index%batchesInRound]
+	for _, j := range *due {
+		bySession[j.session] = codec.Append(bySession[j.session], w.ending(j))
+	}
+	w.busy, *due = w.busy-len(*due), nil
+	var asked []*working
+	for w.owed = min(w.owed, 0) + *grantsInBatch; w.owed > 0 && w.busy < w.Workers; w.busy++ {
+		j := w.newJob()
+		w.owed, asked = w.owed-j.lacks, append(asked, j)
+		bySession[j.session] = codec.Append(bySession[j.session], w.acquire(&j.job))
+	}
+	body := w.body(bySession)
+	for _, j := range asked {
+		w.waiting[wire.Ref{Session: w.sessions[j.session].last.Session, Op: j.op}] = j
+	}
+	return body
+}
+
+// hear counts the grants in a batch's parts.
+func (w *workers) hear(b *testing.B, r *ledger.Result) (grants int) {
+	due := &w.due[(w.Tip().Index-1)%batchesInRound]
+	for _, p := range r.Parts {
+		if err := w.part.Parse(p.Unacked[len(p.Unacked)-1].Bytes()); err != nil {
+			b.Fatal(err)
+		}
+		for _, it := range w.part.All {
+			if ref := (wire.Ref{Session: p.Session, Op: it.Op}); it.Answer != 0 {
+				b.Fatalf("request %d is answered %d", it.Op, it.Answer)
+			} else if j := w.waiting[ref]; it.Kind.Grants() {
+				if grants, j.lacks = grants+1, j.lacks-1; j.lacks == 0 {
+					*due = append(*due, j)
+					delete(w.waiting, ref)
+				}
+			}
+		}
+	}
+	return grants
+}
+
+// BenchmarkWorkloads' operation is a grant with its end, at a witness. The clients' work between batches is not timed, and cools the caches as a node's does.
+func BenchmarkWorkloads(b *testing.B) {
+	for _, name := range []string{"harborline", "half-transfers", "only-writes", "warm-records", "many-records", "netting", "uneven-values", "many-clients"} {
+		b.Run(name, func(b *testing.B) {
+			w := newWorkers(b, name)
+			b.Run("replay", func(b *testing.B) {
+				var took time.Duration
+				for done := 0; done < b.N; {
+					body, began := w.nextBody(), time.Now()
+					result := w.extend(b, body)
+					took += time.Since(began)
+					done += w.hear(b, result)
+				}
+				b.ReportMetric(float64(took)/float64(b.N), "ns/op")
+			})
+		})
+	}
+}
