@@ -15,3 +15,7 @@ The end of the batch then weighed another session of the same key against that s
 **Why the random tests missed it.** Their worlds seldom drop a session, and the last frame must be the one that passes the limit. Sixty more seeds with one key and lower limits still passed.
 
 **Tests.** `TestTheStepsOfABatchsLastFrameDecideNoDrop` has the case. `TestExpressStepsChangeNothingThatARootLeavesOut` plays random logs near the limits, and compares the drops and quotas of both kinds of step after each batch. Both fail without the fix.
+
+**The simulator now shows this kind at once.** Comparing the quotas after each batch would not have: they were equal again by then, unless a drop had differed. So a ledger also sums up the quotas *at each place where a limit reads them*,
+and beside those the accounts, the drops, and the entries of releases, which no part has. Honest nodes must agree on all that after each batch, and every run has nodes with express, general and mixed steps.
+Without the fix, 2 of the first 12 ordinary seeds fail, where 1 in 1,500 did. A release that leaves its record's age unchanged fails all 12. Leaving out the charge before a general operation fails none.

@@ -31,6 +31,7 @@ func (l *Ledger) swamps(s *session, value int) bool {
 	}
 	s.charge(value)
 	defer s.charge(0)
+	l.noteWeighed(s)
 	return l.unread(&s.quota.usage) > (burst-1)*l.work.limits.Bytes || l.overflows(s, 2)
 }
 

@@ -25,8 +25,8 @@ type Config struct {
 	LeaveLog bool
 	// KeepsNoLog is for an owner that has promised nobody its ledger, which may so be dropped when a refill's first chunk comes.
 	KeepsNoLog bool
-	// General is the ledger's, and zero but in tests.
-	General uint64
+	// Probe is the ledger's, and zero but in tests.
+	Probe ledger.Probe
 	// Recorder is told what the ledger's certified batches have changed, and may be nil.
 	Recorder Recorder
 	// Budget is the node's. Zero means core.Ample.
@@ -124,7 +124,7 @@ func (r *Replica) Attach(env core.Env, owner Owner) core.Env {
 
 // use makes l the replica's ledger.
 func (r *Replica) use(l *ledger.Ledger) {
-	r.Ledger, l.General = l, r.General
+	r.Ledger, l.Probe = l, r.Probe
 	r.growth.seen, r.growth.added = l.Footprint(), 0
 	l.RecordChanges(r.Recorder)
 }

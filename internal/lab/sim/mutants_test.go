@@ -34,6 +34,7 @@ type mutant struct {
 
 var mutants = []mutant{
 	{"skip the echo", "core/witness/round.go", "bits.OnesCount16(witnesses) >= w.shard.Quorum()", "bits.OnesCount16(witnesses) >= 0"},
+	{"leave a batch's last frame uncharged", "core/ledger/order.go", "(*Ledger).take)\n\tl.leaveFrame()", "(*Ledger).take)"},
 	{"forget a dated id without a horizon", "core/ledger/dates.go", "l.horizon = max(l.horizon, d.nanos())", ""},
 	{"leave a header's field free of its proposal", "protocol/wire/proposal.go", "shared := *h", "shared := *h\nshared.FileVersion = p.FileVersion"},
 	{"leave a header's body free of its proposal", "core/witness/proposal.go", "b.Parsed.Hash() != b.Header.Body", "false"},

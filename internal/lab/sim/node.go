@@ -215,8 +215,7 @@ func (n *Node) load(shard uint16, vouched bool) (func(core.Env) core.Core, error
 		return nil, err
 	}
 	cfg := replica.Config{Member: n.Member, Shard: shard, Store: s, CheckpointAfter: n.w.CheckpointAfter, LogPerReply: n.w.LogPerReply}
-	// Nodes take express steps for all, none or some of the operations, and must agree all the same.
-	cfg.General = []uint64{0, 0, math.MaxUint64, 0x0840_2103_0010_8a01}[n.Member.Credential.Key[0]%4]
+	cfg.Probe = n.probe()
 	cfg.Gauge = func(footprint int64) core.Fill {
 		fill := core.Fill{Data: footprint, Limit: cmp.Or(n.Capacity, math.MaxInt64), Of: "memory", ByMemory: n.Capacity, Allowance: n.Allowance}
 		if n.SmallDisk {
