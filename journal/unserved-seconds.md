@@ -53,11 +53,29 @@ Two hangs of 6 s, before and after a witness was replaced, gave 4 seconds each. 
 All 30 were listed under the second coordinator, although each had led two shards. It died a moment later than the first, and the witnesses had called on it in between.
 That is true as it stands, but it shows how little the name means. When nobody serves, every coordinator has failed, and the manual says so.
 
-## What stays open
+## From seconds to milliseconds
 
-An outage is not yet counted to within a second. Three hangs of 10.0 s on real processes counted 9, 8 and 9. Up to two seconds are lost to whole seconds, and about half a second to the margin after each countersignature.
-A smaller margin cannot mend that, since an outage of 10.9 s can hold only nine whole seconds. Calling a partly served second unserved would, but each stated second must be true.
-So statements need milliseconds. That changes what witnesses sign and what both verifiers add up, and an archive of 0.5.0 would refuse them, so it needs a rules number. It was not built.
+Whole seconds counted three hangs of 10.0 s as 9, 8 and 9, and one of 10.9 s can hold only nine. Calling a partly served second unserved would mend that, but each stated second must be true.
+So under rules 5 a statement has a flag, and counts milliseconds. The diary runs one algorithm with a unit of either size.
+
+| in the simulator, at three points of a second | counted |
+|---|---|
+| 0.7 s | 0 |
+| 1.1 s | 0.71 to 0.74 s |
+| 10.0 s | 9.61 to 9.64 s |
+| 10.9 s | 10.51 to 10.54 s |
+
+The missing 0.4 s is the margin after the last countersignature.
+
+| question | choice | the other way |
+|---|---|---|
+| Who drops gaps of under a second | The witness, which keeps a gap open until it is that long. | If the reader did, rounds of half a second would add four spans a second to every statement, and both verifiers would need the rule. |
+| `unserved_seconds` | It stays a whole number, rounded down, beside `unserved_ms`. | A fraction would break programs that read it. Rounding to the nearest could claim more than there was. |
+
+I had guessed that an outage's end needs no margin, since some witness of any majority signs before a certificate exists. Once the random test checked each millisecond, five of its six runs failed.
+A new epoch opens with an empty batch, 10 to 20 ms before the waiting frames are served, and witnesses called that time unserved. Such a batch now counts if service follows within 0.4 s.
+
+## What stays open
 
 A witness that has rebooted regains good standing only in a new epoch. So if most reboot during an outage, the provider is not charged for the rest of it.
 With most clocks wrong by different amounts, two witnesses could agree on a second that each saw in a different outage. Every random run of the simulator checks the total against the true stall, with such clocks too.

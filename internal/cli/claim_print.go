@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/base/sig"
@@ -24,12 +25,12 @@ func printClaim(s *claim.Summary) {
 	fmt.Fprintf(stdout, "From %s to %s UTC, against a reply time of %v:\n\n", s.From.Format(secondsLayout), s.To.Format(secondsLayout), time.Duration(s.ReplyTimeMS*float64(time.Millisecond)))
 	columns("DAY\tCOORDINATOR\tUNSERVED SECONDS\tCONVICTIONS\tREQUESTS\tLATE\tLATE APART\tUNKNOWN", func(out io.Writer) {
 		for _, r := range slices.Concat(s.Days, s.Coordinators, []claim.Row{{Coordinator: "all", Figures: s.Figures}}) {
-			fmt.Fprintf(out, "%s\t%s\t%d\t%d\t%d\t%d\t%d\t%d\n", cmp.Or(r.Day, "all"), cmp.Or(r.Coordinator, "-"), r.UnservedSeconds, r.Convictions, r.Requests, r.Late, r.LateApart, r.Unknown)
+			fmt.Fprintf(out, "%s\t%s\t%s\t%d\t%d\t%d\t%d\t%d\n", cmp.Or(r.Day, "all"), cmp.Or(r.Coordinator, "-"), inSeconds(r.UnservedMS), r.Convictions, r.Requests, r.Late, r.LateApart, r.Unknown)
 		}
 	})
 	fmt.Fprintln(stdout)
 	for _, o := range s.Outages {
-		fmt.Fprintf(stdout, "Shard %d: no coordinator served for %d s from %s, under %s.\n", o.Shard, o.Seconds, o.From.Format(secondsLayout), cmp.Or(o.Coordinator, "no agreed leader"))
+		fmt.Fprintf(stdout, "Shard %d: no coordinator served for %s s from %s, under %s.\n", o.Shard, inSeconds(o.MS), o.From.Format(secondsLayout), cmp.Or(o.Coordinator, "no agreed leader"))
 	}
 	for _, c := range s.Convicted {
 		fmt.Fprintf(stdout, "Shard %d: %s was convicted of %v at %s, by the evidence %s.\n", c.Shard, c.Coordinator, c.Charge, c.Time.Format(secondsLayout), c.ID)
@@ -54,6 +55,8 @@ func printClaim(s *claim.Summary) {
 		fmt.Fprintf(stdout, "NOT PROVED: the counts of requests and late replies. They rest on the word of the client with the key %v.\n", s.Signer)
 	}
 }
+
+func inSeconds(ms int64) string { return strconv.FormatFloat(float64(ms)/1000, 'f', -1, 64) }
 
 func printMissingLog(s *claim.Summary, shard claim.Shard) {
 	from := s.From

@@ -3,7 +3,7 @@ import type { Cluster } from "./cluster.js";
 import { zeroHash } from "./crypto.js";
 import { decode, firstBreak, hex, must, type Reader, within } from "./reader.js";
 import { readClientRole } from "./role.js";
-import { judge, readSeconds, readService, type Seconds } from "./service.js";
+import { judge, type Millis, readSeconds, readService } from "./service.js";
 
 export const claimMagic = "lockledger/2/claim\n";
 
@@ -39,19 +39,19 @@ function readClaim(r: Reader) {
 }
 
 class Sum {
-  unserved: Seconds[] = [];
+  unserved: Millis[] = [];
   convictions = 0;
   counts = { requests: 0n, late: 0n, lateApart: 0n, unknown: 0n };
 
   get figures() {
-    let [unservedSeconds, end] = [0, 0];
+    let [unservedMs, end] = [0, 0];
     for (const { from, to } of this.unserved.sort((a, b) => a.from - b.from)) {
-      unservedSeconds += Math.max(0, to - Math.max(from, end));
+      unservedMs += Math.max(0, to - Math.max(from, end));
       end = Math.max(end, to);
     }
     const { requests, late, lateApart, unknown } = this.counts;
     const counts = { requests: `${requests}`, late: `${late}`, lateApart: `${lateApart}`, unknown: `${unknown}` };
-    return { unservedSeconds, convictions: this.convictions, ...counts };
+    return { unservedSeconds: Math.floor(unservedMs / 1000), unservedMs, convictions: this.convictions, ...counts };
   }
 }
 
@@ -87,10 +87,10 @@ export function checkClaim(cluster: Cluster, input: Buffer) {
     }
   }
   for (const outage of outages) {
-    const end = Math.min(outage.to, period.to);
-    for (let from = Math.max(outage.from, period.from); from < end; ) {
-      const to = Math.min(end, from - (from % perDay) + perDay);
-      for (const sum of sumsAt(from, outage.key)) sum.unserved.push({ from, to });
+    const end = Math.min(outage.to, period.to * 1000);
+    for (let from = Math.max(outage.from, period.from * 1000); from < end; ) {
+      const to = Math.min(end, from - (from % (perDay * 1000)) + perDay * 1000);
+      for (const sum of sumsAt(Math.floor(from / 1000), outage.key)) sum.unserved.push({ from, to });
       from = to;
     }
   }

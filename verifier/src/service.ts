@@ -4,21 +4,34 @@ import { firstBreak, hex, must, type Reader, within } from "./reader.js";
 
 const lastSecond = 2 ** 33;
 
-export function readSeconds(r: Reader) {
-  const from = Number(within(r.i64(), 0, lastSecond));
-  return { from, to: Number(within(r.i64(), from + 1, lastSecond)) };
+export function readSeconds(r: Reader, last = lastSecond) {
+  const from = Number(within(r.i64(), 0, last));
+  return { from, to: Number(within(r.i64(), from + 1, last)) };
 }
-export type Seconds = ReturnType<typeof readSeconds>;
+
+/** Unix milliseconds. */
+export type Millis = { from: number; to: number };
+
+function readMillis(r: Reader, unit: number): Millis {
+  const { from, to } = readSeconds(r, (lastSecond * 1000) / unit);
+  return { from: from * unit, to: to * unit };
+}
+
+const fineBit = 0x8000;
 
 export function readService(r: Reader) {
-  const statement = r.signed(() => ({
-    shard: r.u16(),
-    set: r.u32(),
-    witness: r.u8(),
-    begun: r.i64(),
-    spans: r.list(() => ({ ...readSeconds(r), heard: r.u16(), served: r.flag(), leader: r.u8() })),
-    convictions: r.list(() => ({ accusation: r.take(43), seen: Number(within(r.i64(), 0, lastSecond - 1)) })),
-  }));
+  const statement = r.signed(() => {
+    const marked = r.u16();
+    const unit = marked & fineBit ? 1 : 1000;
+    return {
+      shard: marked & ~fineBit,
+      set: r.u32(),
+      witness: r.u8(),
+      begun: r.i64(),
+      spans: r.list(() => ({ ...readMillis(r, unit), heard: r.u16(), served: r.flag(), leader: r.u8() })),
+      convictions: r.list(() => ({ accusation: r.take(43), seen: Number(within(r.i64(), 0, lastSecond - 1)) })),
+    };
+  });
   must(!firstBreak(statement.spans, (a, b) => a.to <= b.from), "malformed", "a statement's spans are out of order");
   return statement;
 }
@@ -27,7 +40,7 @@ type Word = Service["spans"][number] & { witness: number };
 
 const fileOf = (cluster: Cluster, s: Service) => cluster.at(BigInt(s.set) << 32n);
 
-/** Checks the statements. It returns the unserved seconds of every shard, and when majorities first had each accusation. */
+/** Checks the statements. It returns the unserved time of every shard, and when majorities first had each accusation. */
 export function judge(cluster: Cluster, statements: Service[]) {
   const juries = new Map<string, Service[]>();
   for (const s of statements) {
@@ -37,15 +50,15 @@ export function judge(cluster: Cluster, statements: Service[]) {
     jury.push(s);
     juries.set(`${s.shard}/${s.set}`, jury);
   }
-  const outages: (Seconds & { key: string })[] = [];
+  const outages: (Millis & { key: string })[] = [];
   const convictions = new Map<string, number>();
   const undated = new Map<string, number>();
   for (const jury of juries.values()) {
     const any = jury[0] as Service;
     const file = fileOf(cluster, any);
     const quorum = file.quorum(any.shard);
-    for (const [seconds, said] of unserved(jury)) {
-      if (meet(said, quorum)) outages.push({ ...seconds, key: agreedLeader(file, said, quorum) });
+    for (const [during, said] of unserved(jury)) {
+      if (meet(said, quorum)) outages.push({ ...during, key: agreedLeader(file, said, quorum) });
     }
     for (const { accusation, seen, dated } of convicted(jury, quorum)) {
       const first = dated ? convictions : undated;
@@ -56,8 +69,8 @@ export function judge(cluster: Cluster, statements: Service[]) {
   return { outages, convictions, undated };
 }
 
-/** Yields the unserved spans that hold between each two seconds at which any begins or ends. */
-function* unserved(jury: Service[]): Generator<[Seconds, Word[]]> {
+/** Yields the unserved spans that hold between each two times at which any begins or ends. */
+function* unserved(jury: Service[]): Generator<[Millis, Word[]]> {
   const words = jury.flatMap(({ spans, witness }) => spans.filter((p) => !p.served).map((p) => ({ ...p, witness })));
   const edges = [...new Set(words.flatMap((w) => [w.from, w.to]))].sort((a, b) => a - b);
   words.sort((a, b) => b.from - a.from);

@@ -66,7 +66,7 @@ export function* tellProof(entries: Proven[]): Generator<string> {
 
 export function tellClaim(c: Claim): string[] {
   const row = (r: Claim["days"][number]) =>
-    `  ${r.day} ${r.coordinator || "-"}: ${r.unservedSeconds} unserved seconds and ${r.convictions} convictions; ` +
+    `  ${r.day} ${r.coordinator || "-"}: ${r.unservedMs / 1000} unserved seconds and ${r.convictions} convictions; ` +
     `of ${r.requests} requests, ${r.late} late, ${r.lateApart} late apart and ${r.unknown} unknown`;
   return [
     `Valid claim from ${c.from} to ${c.to}, against a reply time of ${c.replyTimeMs} ms:`,

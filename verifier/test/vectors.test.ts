@@ -83,6 +83,7 @@ test("claims", () => {
     const got = outcome(() => {
       const claim = check(v).claim ?? assert.fail(v.name);
       assert.deepEqual(claim.undated, v.undated ?? [], v.name);
+      assert.equal(claim.unservedMs % 1000, v.furtherMs ?? 0, v.name);
       const figures = ({ unservedSeconds, convictions, late }: Omit<Claim["days"][number], "day" | "coordinator">) => ({
         unservedSeconds,
         convictions,

@@ -13,6 +13,7 @@ type Vector<Fields extends string> = Record<Fields | "name", string> & {
   verdict?: unknown;
   figures?: unknown;
   undated?: unknown;
+  furtherMs?: number;
 };
 
 export function load<Fields extends string>(file: string): Vector<Fields>[] {

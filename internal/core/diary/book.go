@@ -11,14 +11,14 @@ import (
 	"github.com/lockledger/lockledger/internal/protocol/service"
 )
 
-// This file keeps the seconds that are settled, as statements that have yet to be signed.
+// This file keeps the time that is settled, as statements that have yet to be signed.
 
 const (
 	// A statement has at most so many spans and convictions, since an archive fetches the latest whole every second.
 	perStatement = 64
 	// So many are kept, and each start begins one.
 	keptStatements = 256
-	// What is against the provider is saved at once, and the rest this often.
+	// What is against the provider is saved at once and then every second, and the rest this often.
 	saveEvery = time.Minute
 )
 
@@ -27,11 +27,12 @@ type book struct {
 	env   core.Env
 	// name is that of the statement which may grow. One from before a restart may not, since an archive can have more of it than the disk.
 	name       service.Name
+	fine       bool // as in a statement
 	statements []service.Statement
 	convicted  map[evidence.Accusation]bool
 
 	changed, saving bool
-	saveAt          time.Duration
+	saveAt, savedAt time.Duration
 }
 
 // Code implements codec.Format.
@@ -52,34 +53,34 @@ func Load(store core.ServiceStore) *Diary {
 }
 
 // Attach gives the diary its place in a running core, and says as whom it speaks from now on.
-func (d *Diary) Attach(env core.Env, shard uint16, set uint32, witness uint8) {
-	d.env, d.name = env, service.Name{Shard: shard, Set: set, Witness: witness}
+func (d *Diary) Attach(env core.Env, shard uint16, set uint32, witness uint8, fine bool) {
+	d.env, d.name, d.fine = env, service.Name{Shard: shard, Set: set, Witness: witness}, fine
 	d.saveAt = env.Now() + saveEvery
 	d.Note(Moment{})
 }
 
-// latest returns the statement to which a second is to be added. It begins a new one if the clock has been set back.
-func (b *book) latest(second int64) *service.Statement {
+// latest returns the statement to which a millisecond is to be added. It begins a new one if the clock has been set back.
+func (b *book) latest(ms int64) *service.Statement {
 	b.changed = true
 	if n := len(b.statements); n > 0 {
 		s := &b.statements[n-1]
-		if s.Name == b.name && len(s.Spans)+len(s.Convictions) < perStatement && (len(s.Spans) == 0 || s.Spans[len(s.Spans)-1].To <= second) {
+		if s.Name == b.name && len(s.Spans)+len(s.Convictions) < perStatement && (len(s.Spans) == 0 || s.Spans[len(s.Spans)-1].To <= ms) {
 			return s
 		}
 	}
 	b.name.Begun = max(b.env.Wall(), b.name.Begun+1)
-	b.statements = append(b.statements[max(0, len(b.statements)+1-keptStatements):], service.Statement{Name: b.name})
+	b.statements = append(b.statements[max(0, len(b.statements)+1-keptStatements):], service.Statement{Name: b.name, Fine: b.fine})
 	return &b.statements[len(b.statements)-1]
 }
 
 func (b *book) write(p service.Span) {
-	if p.From < 0 || p.To > service.LastSecond {
+	if p.From < 0 || p.To > service.LastSecond*service.PerSecond {
 		return
 	}
 	if p.Served {
 		p.Leader = service.NoLeader
 	} else {
-		b.saveAt = 0
+		b.saveAt = min(b.saveAt, b.savedAt+time.Second)
 	}
 	s := b.latest(p.From)
 	if n := len(s.Spans); n > 0 {
@@ -96,7 +97,7 @@ func (d *Diary) Convict(a evidence.Accusation, seen time.Time) {
 	if d.convicted[a] {
 		return
 	}
-	s := d.latest(service.LastSecond)
+	s := d.latest(service.LastSecond * service.PerSecond)
 	s.Convictions = append(s.Convictions, service.Conviction{Accusation: a, Seen: min(max(seen.Unix(), 0), service.LastSecond-1)})
 	d.convicted[a], d.saveAt = true, 0
 }
@@ -115,7 +116,7 @@ func (b *book) saveIfDue(now time.Duration) {
 	if !b.changed || b.saving || now < b.saveAt {
 		return
 	}
-	b.changed, b.saving, b.saveAt = false, true, now+saveEvery
+	b.changed, b.saving, b.savedAt, b.saveAt = false, true, now, now+saveEvery
 	record, store := codec.Append(nil, b), b.store
 	var err error
 	b.env.Go(func() { err = store.SaveService(record) }, func() {

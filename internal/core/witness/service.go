@@ -22,7 +22,6 @@ import (
 type diarist struct {
 	*diary.Diary
 	// These have yet to be noted.
-	served    bool
 	missed    uint16 // the peers that have ended a silence
 	convicted []*evidence.Verdict
 	// The foremost peer had stored this batch at chasedAt.
@@ -32,7 +31,7 @@ type diarist struct {
 
 // noteServed follows each countersignature. An empty batch serves nobody while the leader leaves a client's frame waiting.
 func (w *Witness) noteServed(b *pending) {
-	w.diary.served = w.diary.served || b.result != nil && len(b.result.Frames) > 0 || !w.rule.Neglected()
+	w.diary.Countersigned(b.result != nil && len(b.result.Frames) > 0 || !w.rule.Neglected())
 }
 
 // noteHeard comes before a peer's status is taken. It finds the silences that were too short for the peer to count as down.
@@ -48,7 +47,7 @@ func (w *Witness) noteService() {
 	for _, v := range d.convicted {
 		d.Convict(v.Accusation, cmp.Or(v.Seen, time.Unix(0, w.env.Wall())))
 	}
-	m, foremost := diary.Moment{Heard: 1 << w.me, Served: d.served, Leader: service.NoLeader}, w.disk.tip
+	m, foremost := diary.Moment{Heard: 1 << w.me, Leader: service.NoLeader}, w.disk.tip
 	awaits := w.allAwaitAnEpoch()
 	for n := range w.peers {
 		if p := &w.peers[n]; w.up(p) && (p.Standing == wire.Good || awaits) && d.missed&(1<<n) == 0 {
@@ -63,7 +62,7 @@ func (w *Witness) noteService() {
 	m.Fit = w.keepsUpWith(foremost) && (w.good() || awaits) && bits.OnesCount16(m.Heard) >= w.shard.Quorum() && !w.slow() && w.wantsService()
 	m.Common, _, _ = w.timeOfDay()
 	d.Note(m)
-	d.served, d.missed, d.convicted = false, 0, nil
+	d.missed, d.convicted = 0, nil
 }
 
 // allAwaitAnEpoch reports whether most witnesses have rebooted, and lack only a coordinator to regain their standing.

@@ -46,9 +46,9 @@ func (r *run) checkService() {
 	r.Statements(kept)
 	record := service.Judge(r.File, kept.Sorted())
 	for shard := range uint16(r.Shards) {
-		charged := record.UnservedBy(func(o *service.Outage) bool { return o.Shard == shard }).Count(service.Range{To: service.LastSecond})
-		if r.counts["unserved seconds"] += int(charged); float64(charged) > r.Stalled(shard).Seconds()*(1+maxDrift) {
-			r.Failf("the witnesses call %d seconds unserved, but shard %d stood still for only %v", charged, shard, r.Stalled(shard))
+		charged := record.UnservedBy(func(o *service.Outage) bool { return o.Shard == shard }).Length(service.Range{To: service.LastSecond})
+		if r.counts["unserved seconds"] += int(charged.Seconds()); charged.Seconds() > r.Stalled(shard).Seconds()*(1+maxDrift) {
+			r.Failf("the witnesses call %v unserved, but shard %d stood still for only %v", charged, shard, r.Stalled(shard))
 		}
 	}
 }

@@ -34,12 +34,22 @@ type Summary struct {
 
 // Figures are those of the period, or of a part of it.
 type Figures struct {
-	// UnservedSeconds counts a second once, however many shards went unserved in it.
-	UnservedSeconds int64 `json:"unserved_seconds"`
-	Convictions     int   `json:"convictions"`
+	// Unserved counts a moment once, however many shards went unserved in it.
+	Unserved
+	Convictions int `json:"convictions"`
 	Counts
 
-	unserved []service.Range
+	outages []service.Millis
+}
+
+// Unserved is a length of time, in milliseconds and rounded down to seconds.
+type Unserved struct {
+	UnservedSeconds int64 `json:"unserved_seconds"`
+	UnservedMS      int64 `json:"unserved_ms"`
+}
+
+func unserved(times service.Times, in service.Range) Unserved {
+	return Unserved{times.Count(in), times.Length(in).Milliseconds()}
 }
 
 // Row has one coordinator's figures. It has no name for seconds whose leader no majority of witnesses agrees on.
@@ -52,8 +62,8 @@ type Row struct {
 
 // Shard says how much is known about one.
 type Shard struct {
-	Shard           uint16 `json:"shard"`
-	UnservedSeconds int64  `json:"unserved_seconds"`
+	Shard uint16 `json:"shard"`
+	Unserved
 	// UnvouchedSeconds are those in which the witnesses were down or frozen, or whose statements are missing.
 	UnvouchedSeconds int64 `json:"unvouched_seconds"`
 	Log              []Log `json:"log"`
@@ -67,11 +77,12 @@ type Log struct {
 	To    time.Time `json:"to"`
 }
 
-// Outage is consecutive unserved seconds of one shard.
+// Outage is a time in which one shard was not served.
 type Outage struct {
 	Shard       uint16    `json:"shard"`
 	From        time.Time `json:"from"`
-	Seconds     int64     `json:"seconds"`
+	Seconds     int64     `json:"seconds"` // rounded down
+	MS          int64     `json:"ms"`
 	Coordinator string    `json:"coordinator"`
 }
 
@@ -103,14 +114,14 @@ func (m *Claim) summary(f *cluster.File, record *service.Record) *Summary {
 		}
 	}
 	for _, o := range record.Outages {
-		seconds := o.Within(m.Period)
-		if seconds.Len() == 0 {
+		during := o.During(m.Period)
+		if during.Len() == 0 {
 			continue
 		}
-		s.Outages = append(s.Outages, Outage{o.Shard, service.Time(seconds.From), seconds.Len(), f.NameOf(o.Coordinator)})
-		for day := seconds.From / Day; day*Day < seconds.To; day++ {
+		s.Outages = append(s.Outages, Outage{o.Shard, time.UnixMilli(during.From).UTC(), during.Len() / service.PerSecond, during.Len(), f.NameOf(o.Coordinator)})
+		for day := during.From / service.PerSecond / Day; day*Day*service.PerSecond < during.To; day++ {
 			for _, sum := range sums(day, o.Coordinator) {
-				sum.unserved = append(sum.unserved, seconds.Within(secondsOf(uint32(day))))
+				sum.outages = append(sum.outages, during.During(secondsOf(uint32(day))))
 			}
 		}
 	}
@@ -137,14 +148,14 @@ func named(f *cluster.File, c service.Conviction) Conviction {
 }
 
 func (s *Figures) countSeconds() {
-	s.UnservedSeconds, s.unserved = service.Union(s.unserved).Count(service.Range{To: service.LastSecond}), nil
+	s.Unserved, s.outages = unserved(service.TimesOf(s.outages), service.Range{To: service.LastSecond}), nil
 }
 
 func (m *Claim) shards(record *service.Record) []Shard {
 	shards := make([]Shard, len(record.Vouched))
 	for n := range uint16(len(shards)) {
-		unserved := record.UnservedBy(func(o *service.Outage) bool { return o.Shard == n })
-		shards[n] = Shard{n, unserved.Count(m.Period), m.Period.Len() - record.Vouched[n].Count(m.Period), []Log{}}
+		times := record.UnservedBy(func(o *service.Outage) bool { return o.Shard == n })
+		shards[n] = Shard{n, unserved(times, m.Period), m.Period.Len() - record.Vouched[n].Count(m.Period), []Log{}}
 	}
 	for _, r := range m.Runs {
 		shards[r.Shard].Log = append(shards[r.Shard].Log, Log{r.First, r.Last, service.Time(r.Seconds.From), service.Time(r.Seconds.To)})

@@ -18,7 +18,7 @@ import (
 type Record struct {
 	// Vouched has, for each shard, the seconds in which a majority of its witnesses were fit and heard each other.
 	Vouched []Seconds
-	// Outages are the parts of those in which no coordinator served, by shard and then by time.
+	// Outages are the times of that kind in which no coordinator served, by shard and then by time.
 	Outages []Outage
 	// Convictions are those that a majority of some shard's witnesses have seen together, in order of time.
 	Convictions []Conviction
@@ -26,25 +26,25 @@ type Record struct {
 	Undated []Conviction
 }
 
-// Outage is consecutive seconds in which a shard was not served.
+// Outage is a time in which a shard was not served.
 type Outage struct {
-	Range
+	Millis
 	Shard       uint16
 	Coordinator sig.PublicKey // that led or was called on to lead, if a majority name the same one
 }
 
-// Unserved returns the seconds in which any shard was not served.
-func (r *Record) Unserved() Seconds { return r.UnservedBy(func(*Outage) bool { return true }) }
+// Unserved returns the time in which any shard was not served.
+func (r *Record) Unserved() Times { return r.UnservedBy(func(*Outage) bool { return true }) }
 
 // UnservedBy is Unserved for some of the outages.
-func (r *Record) UnservedBy(which func(*Outage) bool) Seconds {
-	var ranges []Range
+func (r *Record) UnservedBy(which func(*Outage) bool) Times {
+	var ranges []Millis
 	for i := range r.Outages {
 		if o := &r.Outages[i]; which(o) {
-			ranges = append(ranges, o.Range)
+			ranges = append(ranges, o.Millis)
 		}
 	}
-	return Union(ranges)
+	return TimesOf(ranges)
 }
 
 // jury is the witnesses of one shard in one set.
@@ -59,16 +59,21 @@ func Judge(f *cluster.File, statements []*Statement) *Record {
 	for _, s := range statements {
 		juries[jury{s.Shard, s.Set}] = append(juries[jury{s.Shard, s.Set}], s)
 	}
-	r, dated, stated := &Record{Vouched: make([]Seconds, len(f.Shards))}, firstSeen{}, firstSeen{}
+	r, dated, stated := new(Record), firstSeen{}, firstSeen{}
+	vouched := make([][]Millis, len(f.Shards))
 	for _, j := range slices.SortedFunc(maps.Keys(juries), func(a, b jury) int { return cmp.Or(cmp.Compare(a.shard, b.shard), cmp.Compare(a.set, b.set)) }) {
 		file := f.OfSet(j.set)
-		sweep(juries[j], func(seconds Range, said []word) { r.judge(file, j.shard, seconds, said) })
+		sweep(juries[j], func(during Millis, said []word) {
+			if r.judge(file, j.shard, during, said) {
+				vouched[j.shard] = append(vouched[j.shard], during)
+			}
+		})
 		all, quorum := sightings(juries[j]), file.Shards[j.shard].Quorum()
 		stated.note(all, quorum, LastSecond)
 		dated.note(slices.DeleteFunc(all, func(c sighting) bool { return c.Epoch.Set() != j.set }), quorum, SeenTogether)
 	}
-	for shard := range r.Vouched {
-		r.Vouched[shard] = Union(r.Vouched[shard])
+	for _, times := range vouched {
+		r.Vouched = append(r.Vouched, TimesOf(times).Whole())
 	}
 	for accusation := range dated {
 		delete(stated, accusation)
@@ -83,8 +88,8 @@ type word struct {
 	witness uint8
 }
 
-// sweep calls each, in order, for every range of seconds within which no span begins or ends.
-func sweep(statements []*Statement, each func(Range, []word)) {
+// sweep calls each, in order, for every time within which no span begins or ends.
+func sweep(statements []*Statement, each func(Millis, []word)) {
 	var words, open []word
 	var edges []int64
 	for _, s := range statements {
@@ -99,11 +104,12 @@ func sweep(statements []*Statement, each func(Range, []word)) {
 		for ; len(words) > 0 && words[0].From == edges[0]; words = words[1:] {
 			open = append(open, words[0])
 		}
-		each(Range{edges[0], edges[1]}, open)
+		each(Millis{edges[0], edges[1]}, open)
 	}
 }
 
-func (r *Record) judge(f *cluster.File, shard uint16, seconds Range, said []word) {
+// judge notes an outage, if it was one, and reports whether a majority vouches for the time.
+func (r *Record) judge(f *cluster.File, shard uint16, during Millis, said []word) bool {
 	var fit, unserved hearing
 	var named [NoLeader + 1]uint16 // by whom
 	for _, w := range said {
@@ -114,13 +120,10 @@ func (r *Record) judge(f *cluster.File, shard uint16, seconds Range, said []word
 	}
 	const anybody = 1<<cluster.MaxWitnesses - 1
 	quorum := f.Shards[shard].Quorum()
-	if fit.meet(quorum, anybody) {
-		r.Vouched[shard] = append(r.Vouched[shard], seconds)
-	}
 	if !unserved.meet(quorum, anybody) {
-		return
+		return fit.meet(quorum, anybody)
 	}
-	o := Outage{Range: seconds, Shard: shard}
+	o := Outage{Millis: during, Shard: shard}
 	for n, c := range f.Coordinators {
 		if bits.OnesCount16(named[n]) >= quorum {
 			o.Coordinator = c.Key
@@ -130,10 +133,11 @@ func (r *Record) judge(f *cluster.File, shard uint16, seconds Range, said []word
 	if n := len(r.Outages); n > 0 {
 		if last := &r.Outages[n-1]; last.Shard == shard && last.Coordinator == o.Coordinator && last.To == o.From {
 			last.To = o.To
-			return
+			return true
 		}
 	}
 	r.Outages = append(r.Outages, o)
+	return true
 }
 
 // hearing has, for each witness, a bit for each that it heard.

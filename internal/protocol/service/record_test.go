@@ -29,7 +29,7 @@ func TestNoChoiceOfStatementsMovesAnOutageToAnotherCoordinator(t *testing.T) {
 	f := cluster.Generate(1, 5, 2, 1).File
 	var all []*Statement
 	for n, leader := range []uint8{1, 1, 1, 0, 0} {
-		all = append(all, &Statement{Name: Name{Witness: uint8(n)}, Spans: []Span{{Range: Range{10, 20}, Heard: 31, Leader: leader}}})
+		all = append(all, &Statement{Name: Name{Witness: uint8(n)}, Spans: []Span{{Millis: Range{10, 20}.Millis(), Heard: 31, Leader: leader}}})
 	}
 	led := f.Coordinators[1].Key
 	if o := Judge(f, all).Outages; len(o) != 1 || o[0].Coordinator != led {

@@ -1,4 +1,4 @@
-// Package service holds what witnesses sign about each second of a shard's service, and works out
+// Package service holds what witnesses sign about a shard's service, and works out
 // from that when the provider was down. It needs nothing but the cluster file.
 package service
 
@@ -29,10 +29,12 @@ const LastSecond = 1 << 33
 // ErrUnsigned refuses a statement that is not the word of a witness of its set.
 var ErrUnsigned = errors.New("a statement of service is not signed by its witness")
 
-// Statement is one witness's word on some seconds. It says nothing of a second in which the witness was not fit to serve.
+// Statement is one witness's word on some time. It says nothing of any in which the witness was not fit to serve.
 // A witness adds to its latest statement, and signs it anew for whoever asks.
 type Statement struct {
 	Name
+	// Fine is set if it gives milliseconds. Otherwise its spans are of whole seconds.
+	Fine        bool
 	Spans       []Span // ascending
 	Convictions []Conviction
 	Signature   sig.Signature
@@ -46,9 +48,9 @@ type Name struct {
 	Begun   int64 // in Unix nanoseconds
 }
 
-// Span is consecutive seconds of which a witness says the same.
+// Span is a time of which a witness says the same.
 type Span struct {
-	Range
+	Millis
 	Heard  uint16 // a bit for itself, and for each witness that it heard ready to serve throughout
 	Served bool
 	Leader uint8 // if not Served, the coordinator that led or was called on to lead; otherwise NoLeader
@@ -60,14 +62,31 @@ type Conviction struct {
 	Seen int64 // in Unix seconds
 }
 
+// fineBit marks a Fine statement, beside its shard's number.
+const fineBit = 1 << 15
+
 func (s *Statement) signed(c *codec.Coder) {
-	codec.U16(c, &s.Shard)
+	marked, unit := s.Shard, int64(PerSecond)
+	if s.Fine {
+		marked |= fineBit
+	}
+	if codec.U16(c, &marked); c.Reading() {
+		s.Shard, s.Fine = marked&^fineBit, marked&fineBit != 0
+	}
+	if s.Fine {
+		unit = 1
+	}
 	codec.U32(c, &s.Set)
 	codec.U8(c, &s.Witness)
 	codec.U64(c, &s.Begun)
 	var end int64
 	codec.List(c, &s.Spans, func(p *Span, c *codec.Coder) {
-		p.Code(c)
+		from, to := p.From/unit, p.To/unit
+		codec.U64(c, &from)
+		codec.U64(c, &to)
+		if c.Require(0 <= from && from < to && to <= LastSecond*PerSecond/unit, "not a range of time"); c.Reading() {
+			p.Millis = Millis{from * unit, to * unit}
+		}
 		codec.U16(c, &p.Heard)
 		c.Bool(&p.Served)
 		codec.U8(c, &p.Leader)

@@ -27,6 +27,8 @@ type claimed struct {
 	Figures []figures `json:"figures,omitempty"` // the whole period's, and then each day's
 	Failure string    `json:"failure,omitempty"`
 	Undated []string  `json:"undated,omitempty"`
+	// MS is what the period has beyond its whole unserved seconds.
+	MS int64 `json:"furtherMs,omitempty"`
 }
 
 // around returns the seconds between two that count from now, which is a midnight.
@@ -35,7 +37,7 @@ func around(from, to int64) service.Range {
 }
 
 func unserved(from, to int64, leader uint8) service.Span {
-	return service.Span{Range: around(from, to), Heard: 0b11111, Leader: leader}
+	return service.Span{Millis: around(from, to).Millis(), Heard: 0b11111, Leader: leader}
 }
 
 // stated has some witnesses of a set sign the same statement.
@@ -59,7 +61,7 @@ func claimOf(statements ...[]service.Statement) claim.Claim {
 func claimCases() []claimed {
 	const eve, day, first, second = "2029-12-31", "2030-01-01", "coordinator-0", "coordinator-1"
 	shows := func(name string, m claim.Claim, all ...figures) claimed {
-		return claimed{name, "main", m.Seal(worker), all, "", nil}
+		return claimed{name, "main", m.Seal(worker), all, "", nil, 0}
 	}
 	under := func(cluster string, c claimed) claimed { return with(c, func(c *claimed) { c.Cluster = cluster }) }
 	ten, tenSeconds := spans(0, unserved(0, 10, 0)), []figures{{Unserved: 10}, {day, first, 10, 0, 0}}
@@ -82,12 +84,18 @@ func claimCases() []claimed {
 		m := full
 		m.Replies, m.Statements = slices.Clone(m.Replies), slices.Clone(m.Statements)
 		edit(&m)
-		return claimed{name, "main", m.Seal(worker), nil, failure, nil}
+		return claimed{name, "main", m.Seal(worker), nil, failure, nil, 0}
 	}
+	fine := func(from, to int64, witnesses ...uint8) []service.Statement {
+		s := spans(0, with(unserved(0, 0, 0), func(p *service.Span) { p.From, p.To = p.From+from, p.To+to }))
+		s.Fine = true
+		return stated(x, s, witnesses...)
+	}
+	further := func(ms int64, c claimed) claimed { return with(c, func(c *claimed) { c.MS = ms }) }
 	replyTime := len(claim.Magic) + 32 + 16 + 7
 	return []claimed{
 		shows("every field", full, whole...),
-		{"no signer", "main", full.Seal(nil), whole, "", nil},
+		{"no signer", "main", full.Seal(nil), whole, "", nil, 0},
 		under("retired", shows("a signer whose owner has retired", full, whole...)),
 		shows("a minority", claimOf(stated(x, ten, 0, 1)), figures{}),
 		shows("one witness three times", claimOf(stated(x, ten, 0, 0, 0)), figures{}),
@@ -107,10 +115,13 @@ func claimCases() []claimed {
 		shows("an undated conviction from before the period", claimOf(stated(x, fork(-500), 0, 1), stated(x, fork(-200), 2), stated(x, fork(1), 3)), figures{}),
 		under("changed", shows("a later set's majority", claimOf(stated(replaced, ten, 0, 1)), tenSeconds...)),
 		under("changed", shows("witnesses of two sets", claimOf(stated(x, ten, 1, 2), stated(replaced, ten, 0)), figures{})),
+		further(300, shows("milliseconds at midnight", claimOf(fine(-1700, 2600, 0, 1), fine(-1900, 2601, 2)), figures{Unserved: 4}, figures{eve, first, 1, 0, 0}, figures{day, first, 2, 0, 0})),
+		further(750, shows("milliseconds beside whole seconds", claimOf(stated(x, ten, 0, 1), fine(250, 12000, 2)), figures{Unserved: 9}, figures{day, first, 9, 0, 0})),
 
 		refused("a set that the file lacks", "file", func(m *claim.Claim) { m.Statements = stated(replaced, ten, 0, 1) }),
 		under("raised", refused("a set of unknown rules", "later", func(m *claim.Claim) { m.Statements = stated(raised, ten, 0, 1, 2) })),
 		refused("a statement made longer", "unsigned", func(m *claim.Claim) { m.Statements[0].Spans = []service.Span{unserved(0, 11, 0)} }),
+		refused("seconds passed off as milliseconds", "unsigned", func(m *claim.Claim) { m.Statements[0].Fine = true }),
 		refused("a statement under another's name", "unsigned", func(m *claim.Claim) { m.Statements[0].Witness = 3 }),
 		refused("a witness that the shard lacks", "unsigned", func(m *claim.Claim) { m.Statements[0].Witness = 200 }),
 		refused("spans that overlap", "malformed", func(m *claim.Claim) { m.Statements = stated(x, spans(0, unserved(0, 10, 0), unserved(9, 11, 0)), 0) }),
@@ -120,9 +131,9 @@ func claimCases() []claimed {
 		refused("a day outside the period", "malformed", func(m *claim.Claim) { m.Replies[0].Day++ }),
 		refused("more late replies than requests", "malformed", func(m *claim.Claim) { m.Replies[0].Late = 7 }),
 		refused("a stranger's replies", "stranger", func(m *claim.Claim) { m.Replies[0].Coordinator = outsider.Public() }),
-		{"a signer that nobody enrolled", "main", full.Seal(&cluster.Member{Key: outsider, Credential: x.File.Enrol(outsider, outsider.Public(), cluster.Reader)}), nil, "unsigned", nil},
-		{"a changed reply time", "main", patched(full.Seal(worker), replyTime, 1), nil, "unsigned", nil},
-		{"a changed reply time and no signer", "main", patched(full.Seal(nil), replyTime, 1), nil, "unsigned", nil},
+		{"a signer that nobody enrolled", "main", full.Seal(&cluster.Member{Key: outsider, Credential: x.File.Enrol(outsider, outsider.Public(), cluster.Reader)}), nil, "unsigned", nil, 0},
+		{"a changed reply time", "main", patched(full.Seal(worker), replyTime, 1), nil, "unsigned", nil, 0},
+		{"a changed reply time and no signer", "main", patched(full.Seal(nil), replyTime, 1), nil, "unsigned", nil, 0},
 	}
 }
 
@@ -134,6 +145,9 @@ func TestClaims(t *testing.T) {
 		if err == nil {
 			if !slices.EqualFunc(s.Undated, c.Undated, func(v claim.Conviction, id string) bool { return v.ID == id }) {
 				t.Errorf("%s: the undated convictions are %+v", c.Name, s.Undated)
+			}
+			if s.UnservedMS != 1000*s.UnservedSeconds+c.MS {
+				t.Errorf("%s: %d ms are unserved", c.Name, s.UnservedMS)
 			}
 			for _, r := range append([]claim.Row{{Figures: s.Figures}}, s.Days...) {
 				got = append(got, figures{r.Day, r.Coordinator, r.UnservedSeconds, r.Convictions, r.Late})

@@ -107,7 +107,7 @@ func sum(file *cluster.File, period service.Range, replyTime time.Duration, stat
 	m.Without, m.Runs = slices.Compact(m.Without), joinRuns(m.Runs)
 	for _, s := range statements {
 		// A new witness states old convictions again, and only the earlier statements show their dates.
-		if len(s.Convictions) > 0 || slices.ContainsFunc(s.Spans, func(p service.Span) bool { return p.Within(period).Len() > 0 }) {
+		if len(s.Convictions) > 0 || slices.ContainsFunc(s.Spans, func(p service.Span) bool { return p.During(period).Len() > 0 }) {
 			m.Statements = append(m.Statements, *s)
 		}
 	}

@@ -36,8 +36,8 @@ func TestWrongClocksJoinNoTwoWitnessesOwnOutages(t *testing.T) {
 				cut.Remove()
 				w.Run(apart / 2)
 			}
-			if counted := judged(t, w, service.Collection{}).Unserved().Count(ever); counted > 0 {
-				t.Errorf("%d seconds are unserved, and the shard stalled for %v", counted, w.Stalled(0))
+			if counted := judged(t, w, service.Collection{}).Unserved().Length(ever); counted > 0 {
+				t.Errorf("%v is unserved, and the shard stalled for %v", counted, w.Stalled(0))
 			}
 		})
 	}

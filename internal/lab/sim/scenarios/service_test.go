@@ -166,22 +166,30 @@ func TestUnservedSecondsAreNeverMoreThanTheProvidersOwnOutage(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w, client := serving(t, sim.Config{Shards: 2})
 			c.fault(w, client)
-			if r := judged(t, w, service.Collection{}); r.Unserved().Count(ever) < c.least || r.Unserved().Count(ever) > c.most {
-				t.Errorf("%d seconds are unserved, want %d to %d: %v", r.Unserved().Count(ever), c.least, c.most, r.Outages)
+			if r := judged(t, w, service.Collection{}); r.Unserved().Count(ever) < c.least || r.Unserved().Length(ever) > time.Duration(c.most)*s {
+				t.Errorf("%v is unserved, want %d to %d s: %v", r.Unserved().Length(ever), c.least, c.most, r.Outages)
 			}
 		})
 	}
 }
 
 func TestAnOutageIsCountedToWithinASecond(t *testing.T) {
-	const outage = 10900 * time.Millisecond
-	w, _ := serving(t, sim.Config{})
-	w.Run(time.Second - time.Duration(w.Witnesses[0].Wall())%time.Second + 50*time.Millisecond)
-	onEach(w.Coordinators, (*sim.Node).Pause)
-	w.Run(outage)
-	onEach(w.Coordinators, (*sim.Node).Resume)
-	counted := time.Duration(judged(t, w, service.Collection{}).Unserved().Count(ever)) * time.Second
-	knownbug.Shows(t, "outage-counts-too-short", counted < outage-time.Second, fmt.Sprint("an outage of ", outage, " counts as ", counted))
+	const ms = time.Millisecond
+	for _, outage := range []time.Duration{700 * ms, 1100 * ms, 1390 * ms, 2050 * ms, 10000 * ms, 10900 * ms} {
+		for _, into := range []time.Duration{50 * ms, 520 * ms, 990 * ms} {
+			t.Run(fmt.Sprint(outage, " from ", into), func(t *testing.T) {
+				w, _ := serving(t, sim.Config{})
+				w.Run(time.Second - time.Duration(w.Witnesses[0].Wall())%time.Second + into)
+				onEach(w.Coordinators, (*sim.Node).Pause)
+				w.Run(outage)
+				onEach(w.Coordinators, (*sim.Node).Resume)
+				counted := judged(t, w, service.Collection{}).Unserved().Length(ever)
+				if t.Log("it counts as ", counted); counted < outage-time.Second || counted > outage {
+					t.Fail()
+				}
+			})
+		}
+	}
 }
 
 // deafen keeps every frame from the coordinators, which so go on with empty batches.
@@ -194,7 +202,7 @@ func TestAnOutageOfOneShardNamesItAndItsCoordinator(t *testing.T) {
 	cut := w.Drop(sim.From(w.Coordinators...), func(p *sim.Packet) bool { return p.Shard == 1 })
 	w.Run(6 * time.Second)
 	cut.Remove()
-	if o := judged(t, w, service.Collection{}).Outages; len(o) != 1 || o[0].Shard != 1 || o[0].Len() < 4 || o[0].Len() > 6 || o[0].Coordinator != w.File.Coordinators[0].Key {
+	if o := judged(t, w, service.Collection{}).Outages; len(o) != 1 || o[0].Shard != 1 || o[0].Len() < 5000 || o[0].Len() > 6000 || o[0].Coordinator != w.File.Coordinators[0].Key {
 		t.Errorf("the outages are %v", o)
 	}
 }
@@ -334,13 +342,13 @@ func TestAConvictionIsStatedOnceThroughRestarts(t *testing.T) {
 	}
 }
 
-// Faults of the provider and of the witnesses overlap at random, under load. Each second is held against what was true throughout it.
+// Faults of the provider and of the witnesses overlap at random, under load. Each statement is held against what was true then.
 func TestEachStatedSecondIsTrue(t *testing.T) {
 	for n := range uint64(6) {
 		t.Run(fmt.Sprint(n), func(t *testing.T) {
 			rng := rand.New(rand.NewPCG(*seed, n))
 			w, c := serving(t, sim.Config{Witnesses: 3 + 2*int(n%2), Latency: time.Duration(1+3*n) * time.Millisecond})
-			second := func() int64 { return w.Witnesses[0].Wall() / 1e9 }
+			milli := func() int64 { return w.Witnesses[0].Wall() / 1e6 }
 			away, waiting := map[*sim.Node]bool{}, map[*sim.Call]time.Duration{}
 			served, witnessesDown, kept := map[int64]bool{}, map[int64]bool{}, service.Collection{}
 			strike := func(nodes []*sim.Node, lasts time.Duration) {
@@ -379,13 +387,13 @@ func TestEachStatedSecondIsTrue(t *testing.T) {
 					waiting[call], call.Changed = w.Now(), func() {
 						if call.Ended {
 							delete(waiting, call)
-							served[second()] = served[second()] || call.Err == nil
+							served[milli()] = served[milli()] || call.Err == nil
 						}
 					}
 				case k == 20:
 					w.Statements(kept)
 				}
-				before, at := w.Certified(0), second()
+				before, at := w.Certified(0), milli()/1000
 				if up := slices.DeleteFunc(slices.Clone(w.Witnesses), func(n *sim.Node) bool { return away[n] }); 2*len(up) < len(w.Witnesses) {
 					witnessesDown[at] = true
 				}
@@ -393,7 +401,7 @@ func TestEachStatedSecondIsTrue(t *testing.T) {
 					if w.Certified(0) != before {
 						// An empty batch that leaves an old read waiting serves nobody.
 						neglects := slices.ContainsFunc(slices.Collect(maps.Values(waiting)), func(since time.Duration) bool { return w.Now()-since > time.Second })
-						before, served[second()] = w.Certified(0), served[second()] || !neglects || hasFrames[w.Certified(0).Index]
+						before, served[milli()] = w.Certified(0), served[milli()] || !neglects || hasFrames[w.Certified(0).Index]
 					}
 					return false
 				})
@@ -401,8 +409,8 @@ func TestEachStatedSecondIsTrue(t *testing.T) {
 			w.Statements(kept)
 			r := service.Judge(w.File, kept.Sorted())
 			for at := range served {
-				if served[at] && r.Unserved().Count(service.Range{From: at, To: at + 1}) > 0 {
-					t.Errorf("second %d was served, and is called unserved", at)
+				if served[at] && slices.ContainsFunc(r.Outages, func(o service.Outage) bool { return o.From <= at && at < o.To }) {
+					t.Errorf("millisecond %d was served, and is called unserved: %v", at, r.Outages)
 				}
 			}
 			for at := range witnessesDown {
