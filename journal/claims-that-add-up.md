@@ -22,8 +22,24 @@ The last took three tries to show in a test. A lost reply, and then a lost grant
 
 An hour also notes how many seconds the witnesses had vouched for. If a witness that was away brings more statements, a claim counts that hour again while its log lasts.
 
-**What stays different.** A call that is open 10 minutes after its hour counts as it stood. Without a bound, a standby worker that waits days for a lock would hold up its hour's count as long.
-Falling back to a replay for such an hour would give the same count, and make every claim replay the days that the standby waited. The cure is to carry an hour's open calls into the next, which was not built.
+**Calls that outlast their hour.** A standby can wait days for a lock, and no hour's count can wait for that. At first such a call counted as it stood 10 minutes after its hour, so a late grant to it was missed.
+
+| option | |
+|---|---|
+| Freeze it in a whole replay too | The counts would be equal, and both wrong. |
+| Replay on until it ends | Every claim would replay the days that the standby waited. |
+| Have each hour note the grants that it cannot place, and join them later | The charge needs the receipt's times and the laps around the grant together, so it would be a second meter. |
+| **Hand the open request to the next hour** | Built. It takes about 400 bytes in each hour's file. The next replay adopts it at the batch where the last one stopped, and the sum takes the last word on each call. |
+
+Hours that run side by side guess that nothing has happened to a call since it was last seen. Each notes the states that it was given, and is replayed again if one proves wrong.
+
+Writing that down showed three more faults:
+
+| what | cure |
+|---|---|
+| Each shard stopped reading once its own calls had ended, but a call across shards is judged by the readiness of all shards' witnesses. | All shards read on to where the last one stops. |
+| The 10 minutes were measured once for each stretch of log, and by a second at most. On a quiet shard they could last an hour. | They are measured at each batch. |
+| A wait is timed by the witnesses' clocks and its grant by the worker's. At 10 parts in a million, a day's wait would make a prompt grant 0.9 s late. | Under rules 5, one part in 2,000 of the wait is not charged. |
 
 **Measured.** `TestClaimsAddUpToOneThatIsReplayedWhole` has two shards and hours of a minute, direct and through a gateway. An agent's sessions are ordinary ones in the log, and have no case of their own.
 A claim over 744 hourly files took 1.0 s from a cold cache on four cores of a busy machine, beside a target of 5 s. The files were made up, each with 25,000 links, which take 2.4 MB an hour. No real hour of the main job was counted.

@@ -177,6 +177,8 @@ const (
 	LargeRequests Feature = 5
 	// Turns lets an Apply have a Turn.
 	Turns Feature = 5
+	// DriftExcused keeps a claim from charging the provider with what clocks may drift apart during a wait for a lock.
+	DriftExcused Feature = 5
 	// ServiceInMilliseconds has witnesses state their service to the millisecond. Before it, they stated whole seconds.
 	ServiceInMilliseconds Feature = 5
 	// Peeks adds the verbs Peek and IsOpen.

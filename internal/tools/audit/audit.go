@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -22,8 +23,10 @@ import (
 const (
 	// An audit that runs once ends when nothing has been certified for this long.
 	patience = 5 * time.Second
-	// Past the end of a range, the log is read this long at most, for requests that still wait for a lock.
+	// Past the end of a range, the log is read this long at most, for requests that still wait for a lock. A claim then hands them on.
 	maxOverrun = 10 * time.Minute
+	// The witnesses' readiness in a second is known this long after its start.
+	lapsesLag = 3 * time.Second
 )
 
 // Audit is one pass over a cluster's log. A batch that breaks the rules ends it
@@ -38,6 +41,9 @@ type Audit struct {
 	file   *cluster.File
 	tally  *tally
 	forged error
+	// unsettled counts the shards that still await a call of the period. The others had none after lastSettled, which the tally's lock guards.
+	unsettled   sync.WaitGroup
+	lastSettled time.Time
 }
 
 // New returns an audit that has read nothing.
@@ -76,6 +82,8 @@ type auditor struct {
 	checked uint64 // the last batch
 	overrun stopwatch
 	looked  time.Duration // no call is looked for until the overrun is past this
+	settled func()        // tells the other shards
+	until   time.Time     // set once all have
 	over    bool          // the range has been read
 	writer  *archive.Writer
 	fault   *follow.Fault // the first forged frame of the latest epoch that has one
@@ -89,8 +97,14 @@ func (a *Audit) eachShard(ctx context.Context, f func(context.Context, *auditor)
 	for shard := range auditors {
 		s := &auditor{Audit: a, shard: uint16(shard)}
 		s.meter, auditors[shard] = meter{tally: a.tally, shard: s.shard}, s
+		s.meter.expect(a.tally.long)
+		a.unsettled.Add(1)
+		s.settled = sync.OnceFunc(a.unsettled.Done)
+	}
+	for _, s := range auditors {
 		group.Go(func() error {
 			defer s.meter.end()
+			defer s.settled()
 			return f(ctx, s)
 		})
 	}
@@ -251,8 +265,14 @@ func (s *auditor) replay(ctx context.Context, l *ledger.Ledger, source follow.So
 		if step.Forged != nil && (s.fault == nil || s.fault.Epoch != step.Forged.Epoch) {
 			s.fault, s.unproven = step.Forged, errors.Join(s.unproven, s.prove(ctx, step))
 		}
+		if err := s.meter.adopt(step); err != nil {
+			return err
+		}
 		s.meter.add(step)
 		s.note(step)
+		if s.isPast(step) {
+			s.overrun.at(step.Ledger)
+		}
 		if !step.EndsStretch() {
 			continue
 		}
@@ -261,6 +281,9 @@ func (s *auditor) replay(ctx context.Context, l *ledger.Ledger, source follow.So
 				return err
 			}
 		} else if s.over = s.enough(step); s.over {
+			if s.tally.long != nil {
+				s.meter.handOver()
+			}
 			s.tally.mu.Lock()
 			s.tally.finished++
 			s.tally.mu.Unlock()
@@ -272,17 +295,41 @@ func (s *auditor) replay(ctx context.Context, l *ledger.Ledger, source follow.So
 	}
 }
 
+func (s *auditor) isPast(step *follow.Step) bool {
+	return !s.tally.To.IsZero() && step.Past(s.tally.To)
+}
+
 // enough reports whether every request in the range has had its chance to be stamped and reported.
 func (s *auditor) enough(step *follow.Step) bool {
-	if to := s.tally.To; to.IsZero() || !step.Past(to) {
+	if !s.isPast(step) {
 		return false
 	}
-	past := s.overrun.at(step.Ledger)
-	if past <= max(reportedWithin, s.looked) {
-		return false
+	past := s.overrun.total
+	if s.until.IsZero() {
+		if past <= max(reportedWithin, s.looked) {
+			return false
+		}
+		s.looked = past + time.Second // each look goes through all sessions
+		if past <= s.tally.overrun() && s.meter.awaits() {
+			return false
+		} else if s.tally.counted == nil {
+			return true
+		}
+		s.until = s.awaitOthers(step.Earliest)
 	}
-	s.looked = past + time.Second // each look goes through all sessions
-	return past > maxOverrun || !s.meter.awaits()
+	return past > s.tally.overrun() || !step.Earliest.Before(s.until)
+}
+
+// awaitOthers returns how far a claim reads in every shard, since a call across shards is judged by the readiness of all their witnesses.
+func (s *auditor) awaitOthers(now time.Time) time.Time {
+	s.tally.mu.Lock()
+	if now.After(s.lastSettled) {
+		s.lastSettled = now
+	}
+	s.tally.mu.Unlock()
+	s.settled()
+	s.unsettled.Wait()
+	return s.lastSettled.Add(lapsesLag)
 }
 
 func (s *auditor) prove(ctx context.Context, step *follow.Step) error {

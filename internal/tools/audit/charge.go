@@ -16,6 +16,8 @@ const (
 	keptFrames = 128
 	// A gateway makes hundreds of laps a second, and its workers report up to 5 seconds later.
 	keptGatewayLaps = 1 << 14
+	// A wait for a lock is timed by the witnesses' clocks, and its grant by the worker's. NTP slews a clock by one part in so many at most.
+	driftShare = 2000
 )
 
 // debt is a time, by a session's clock, in which the leader owed it what a batch then brought.
@@ -83,7 +85,11 @@ func (m *meter) charge(r reply, a wire.Arrival) {
 	if r.grant && r.receipted == 0 {
 		return
 	} else if r.grant { // the wait behind a holder had begun by the receipt
-		d.from, waited = r.receipted+r.lockWait.most, waited-r.first-r.lockWait.most
+		behind := r.lockWait.most
+		if wire.DriftExcused.In(m.batch.rules) {
+			behind += behind / driftShare
+		}
+		d.from, waited = r.receipted+behind, waited-r.first-behind
 	}
 	addsUp := r.queued || r.role != wire.Sole && r.bundle != nil
 	if r.receipted = d.to; d.to <= d.from || !addsUp && waited <= m.ReplyTime {

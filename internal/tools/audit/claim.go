@@ -22,10 +22,11 @@ type Claimant struct {
 	vouched    []service.Seconds
 	counts     map[row]*claim.Counts
 	// A late call across shards may have waited for any shard's witnesses, so it is judged once all have been read.
-	across  map[across]uint64
-	lapses  [][]lapse // by shard, in the order of the log
-	carried []carriedCall
-	rounds  map[callID]otherRounds
+	across   map[across]uint64
+	lapses   [][]lapse // by shard, in the order of the log
+	carried  []carriedCall
+	rounds   map[callID]otherRounds
+	lingered bool // as in a part
 }
 
 // across is what late calls across shards can share.
@@ -49,7 +50,7 @@ func NewClaimant(file *cluster.File, terms Terms, statements service.Collection)
 	terms.From, terms.To = service.Time(c.period.From), service.Time(c.period.To)
 	c.Audit, c.vouched = New(file, terms), service.Judge(file, c.statements).Vouched
 	c.across, c.lapses = map[across]uint64{}, make([][]lapse, len(file.Shards))
-	c.tally.links, c.tally.guessed = links{}, links{}
+	c.tally.links, c.tally.guessed, c.tally.long = links{}, links{}, longCalls{}
 	c.tally.counted, c.tally.abandoned = c.count, c.countUnsent
 	c.rounds, c.tally.chargedRound = map[callID]otherRounds{}, c.addRound
 	c.tally.lapsed = func(shard uint16, first, last int64, h hindrance) {
@@ -63,7 +64,7 @@ func second(unixNano int64) int64 { return unixNano / int64(time.Second) }
 // count goes by a call's likeliest time, so that no two periods have the same one.
 func (c *Claimant) count(shard uint16, r *request, late, known bool) {
 	called := second(r.date())
-	if !c.period.Has(called) {
+	if r.long == nil && !c.period.Has(called) {
 		return
 	}
 	at := c.rowOf(called, r.coordinator)
@@ -73,10 +74,19 @@ func (c *Claimant) count(shard uint16, r *request, late, known bool) {
 			at.doubt = made
 		}
 	}
-	n := c.countsOf(at)
+	var n *claim.Counts
+	if r.long != nil {
+		r.long.row, n = at, &r.long.Counts
+	} else {
+		n = c.countsOf(at)
+	}
+	lingered := r.long != nil && len(r.long.from) > 0 || max(r.lasted, r.lockWait.most) > c.tally.overrun()/2
+	c.lingered = c.lingered || lingered
 	switch n.Requests++; {
 	case late && r.due() > c.tally.ReplyTime && c.vouchedFor(shard, r):
 		n.Late++
+	case late && (lingered || r.long != nil): // no one replay need have all its rounds
+		n.LateApart++
 	case late && r.call != nil && r.call.Rounds > 0 && r.bundle == nil && !r.moved() && c.vouchedFor(shard, r):
 		c.across[across{at, r.during(), r.call.Rounds, (r.call.Took - r.call.Doubt).Truncate(time.Millisecond)}]++
 	case late && r.call != nil && r.bundle != nil && c.vouchedFor(shard, r):
@@ -161,7 +171,7 @@ func (c *Claimant) part() *part {
 	report := c.Report()
 	p := &part{
 		period: c.period, counts: c.counts, without: report.Without, vouched: vouchedNear(c.vouched, c.period),
-		final: c.tally.finished == len(c.file.Shards), links: c.tally.links, guessed: c.tally.guessed,
+		final: c.tally.finished == len(c.file.Shards), links: c.tally.links, guessed: c.tally.guessed, long: c.tally.long, lingered: c.lingered,
 	}
 	if forged := c.Forged(); forged != nil {
 		p.forged = forged.Error()

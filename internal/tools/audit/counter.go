@@ -84,7 +84,8 @@ type piece struct {
 	service.Range
 	*part
 	// source, for a saved one, reads its links.
-	source func() (*part, error)
+	source  func() (*part, error)
+	replays int
 }
 
 // addSaved adds the saved parts that fit into the gaps between pieces. It leaves out any that the log and later statements can improve on.
@@ -102,7 +103,7 @@ func (c *Counter) addSaved(pieces []piece, from shelf, period service.Range, wit
 		if err != nil {
 			return pieces, err
 		}
-		if !slices.Equal(p.vouched, vouchedNear(vouched, saved)) && c.hasLog(p) {
+		if (!slices.Equal(p.vouched, vouchedNear(vouched, saved)) || p.lingered && saved.To > period.To) && c.hasLog(p) {
 			continue
 		}
 		if p = p.within(period, c.hour()); p.period.Len() > 0 && !slices.ContainsFunc(pieces, func(o piece) bool { return o.Within(p.period).Len() > 0 }) {
@@ -145,7 +146,7 @@ func (c *Counter) fill(pieces []piece, period service.Range) (all []piece, _ err
 }
 
 // count replays what the pieces leave of a period, and saves each part that is final.
-// A piece cannot wait for the links at the end of the one before, so it is replayed again if those would have mattered.
+// A piece cannot wait for what the one before hands on, so it is replayed again if that would have mattered. Each round settles one more at least.
 func (c *Counter) count(ctx context.Context, pieces []piece, period service.Range, save func(*part) error) (parts []*part, err error) {
 	if pieces, err = c.fill(pieces, period); err != nil {
 		return nil, err
@@ -154,19 +155,22 @@ func (c *Counter) count(ctx context.Context, pieces []piece, period service.Rang
 	for shard := range uint16(len(c.Archive.File().Shards)) {
 		shards = append(shards, shard)
 	}
-	for range 2 {
-		group, ctx := errgroup.WithContext(ctx)
-		group.SetLimit(c.Archive.Replays(shards...))
+	for range pieces {
 		seeds, err := c.seeds(pieces)
 		if err != nil {
 			return nil, err
+		} else if len(seeds) == 0 {
+			break
 		}
+		group, ctx := errgroup.WithContext(ctx)
+		group.SetLimit(c.Archive.Replays(shards...))
 		for i := range seeds {
 			c.total.Add(pieces[i].Len())
 		}
 		for _, i := range slices.Sorted(maps.Keys(seeds)) {
 			group.Go(func() (err error) {
 				p := &pieces[i]
+				p.replays++
 				if p.part, err = c.replay(ctx, p.Range, seeds[i]); err == nil && p.final {
 					err = save(p.part)
 				}
@@ -183,12 +187,21 @@ func (c *Counter) count(ctx context.Context, pieces []piece, period service.Rang
 	return parts, nil
 }
 
-// seeds returns the links that are known at the start of each piece that has to be replayed.
-func (c *Counter) seeds(pieces []piece) (map[int]links, error) {
-	seeds, known := map[int]links{}, links{}
+// seed is what one replay hands to the next.
+type seed struct {
+	links
+	long longCalls
+}
+
+// seeds returns what is known at the start of each piece that has to be replayed.
+func (c *Counter) seeds(pieces []piece) (map[int]seed, error) {
+	seeds, known, long := map[int]seed{}, links{}, longCalls{}
 	for i, p := range pieces {
-		if p.part == nil || p.misled(known) {
-			seeds[i] = maps.Clone(known)
+		if p.part == nil || p.replays < 2 && p.misled(known) || p.lacks(long) && c.hasLog(p.part) {
+			seeds[i] = seed{maps.Clone(known), long.handed()}
+		}
+		if p.part != nil {
+			long.follow(p.part)
 		}
 		switch {
 		case p.part == nil:
@@ -209,11 +222,11 @@ func (c *Counter) seeds(pieces []piece) (map[int]links, error) {
 	return seeds, nil
 }
 
-func (c *Counter) replay(ctx context.Context, period service.Range, seed links) (*part, error) {
+func (c *Counter) replay(ctx context.Context, period service.Range, from seed) (*part, error) {
 	terms := c.Terms
 	terms.From, terms.To = service.Time(period.From), service.Time(period.To)
 	claimant := NewClaimant(c.Archive.File(), terms, c.Statements)
-	claimant.hour, claimant.tally.links = c.hour(), seed
+	claimant.hour, claimant.tally.links, claimant.tally.long = c.hour(), from.links, from.long
 	reached := period.From
 	claimant.Check = func(step *follow.Step) error {
 		if now := min(step.Earliest.Unix(), period.To); step.Header.Shard == 0 && now > reached {
@@ -239,7 +252,7 @@ func (c *Counter) CountHours(ctx context.Context, now time.Time) error {
 			return err
 		}
 	}
-	// The hours before are all counted, and the last of them has the links.
+	// The hours before are all counted, and the last of them has the links and the open calls.
 	saved, err := c.kept().periods()
 	if err != nil {
 		return err
@@ -247,20 +260,23 @@ func (c *Counter) CountHours(ctx context.Context, now time.Time) error {
 	var pieces []piece
 	if len(saved) > 0 {
 		last := slices.MaxFunc(saved, func(a, b service.Range) int { return cmp.Compare(a.To, b.To) })
-		pieces = []piece{{Range: last, part: new(part), source: func() (*part, error) { return c.kept().load(last, true) }}}
-		period.From = last.From
+		p, err := c.kept().load(last, true)
+		if err != nil {
+			return err
+		}
+		pieces, period.From = []piece{{Range: last, part: p}}, last.From
 	}
-	// One piece at a time has its links from the start, and leaves no hour out if it is stopped.
+	// One piece at a time has its seed from the start, and leaves no hour out if it is stopped.
 	if pieces, err = c.fill(pieces, period); err != nil {
 		return err
 	}
 	for i := range pieces {
 		if p := &pieces[i]; p.part == nil {
-			seeds, err := c.seeds(pieces[max(i, 1)-1 : i+1])
-			if err == nil {
-				p.part, err = c.replay(ctx, p.Range, seeds[min(i, 1)])
+			from := seed{links{}, longCalls{}}
+			if i > 0 {
+				from = seed{maps.Clone(pieces[i-1].links), pieces[i-1].long.handed()}
 			}
-			if err != nil || !p.final {
+			if p.part, err = c.replay(ctx, p.Range, from); err != nil || !p.final {
 				return err
 			} else if err := c.kept().save(p.part); err != nil {
 				return err

@@ -146,7 +146,9 @@ func (s *session) forgetPasses() {
 }
 
 // moved reports whether the request's worker has turned to a gateway, left one or dialled one again since the call.
-func (r *request) moved() bool { return r.session.named && r.session.moved >= r.called }
+func (r *request) moved() bool {
+	return r.left || r.session.named && r.session.moved >= max(r.called, r.watched)
+}
 
 // passedAt returns a time, by the gateway's clock, before which a carried request's reply had not reached it.
 func (s *session) passedAt(r reply, a wire.Arrival) time.Duration {

@@ -36,6 +36,7 @@ type meter struct {
 	cuts     [2]cut          // the last two
 	repeated map[uint64]bool // by the frame that is being read
 	over     []*request      // to be booked
+	coming   longCalls       // that it has yet to adopt
 	op       wire.Op
 	timing   wire.Timing
 }
@@ -119,6 +120,11 @@ type request struct {
 	unconfirmed bool
 	repeated    bool       // it counts under a later number
 	call        *wire.Call // what its worker has reported, if it leads one
+
+	// Of one that outlasts a replay:
+	long    *longCall
+	left    bool          // its worker had moved before it was adopted
+	watched time.Duration // from when this replay knows of moves, by its session's clock
 }
 
 // timed returns what a request's call took, and whether that is known. Of a call across shards, the worker
@@ -246,8 +252,7 @@ func (m *meter) add(step *follow.Step) {
 	for i := range step.Result.Parts {
 		p := &step.Result.Parts[i]
 		if m.sessions[p.Session] == nil {
-			m.sessions[p.Session] = &session{id: p.Session, author: follow.AuthorOf(step.Ledger, p.Session), asked: map[uint64]*request{}}
-			m.recallLink(m.sessions[p.Session], p.Via != nil)
+			m.meet(p.Session, follow.AuthorOf(step.Ledger, p.Session), p.Via != nil)
 		}
 		s := m.sessions[p.Session]
 		if s.part = p.Seq; p.Via != nil {
@@ -279,6 +284,11 @@ func (m *meter) add(step *follow.Step) {
 		}
 	}
 	m.flush()
+}
+
+func (m *meter) meet(id wire.SessionID, author follow.Author, carried bool) {
+	m.sessions[id] = &session{id: id, author: author, asked: map[uint64]*request{}, leads: map[lead]*request{}}
+	m.recallLink(m.sessions[id], carried)
 }
 
 // frames reads the bundles first, since the workers' reports in them need their gateways'.
@@ -371,9 +381,6 @@ func (m *meter) await(r *request) {
 	r.coordinator = m.terms.last()
 	r.open, r.lockWait.most, s.replies = 1, -1, append(s.replies, reply{r, s.part, m.batch.index, false})
 	if key := (lead{r.op, len(m.op.Claims) == 0}); r.role == wire.Leading && s.leads[key] == nil {
-		if s.leads == nil {
-			s.leads = map[lead]*request{}
-		}
 		s.leads[key], r.open = r, r.open+1
 	}
 	if claims := m.op.Claims; len(claims) > 0 {
@@ -465,6 +472,21 @@ func (m *meter) drawn(r *request, it *ledger.Step) {
 // awaits reports whether a request of the period may still wait for a lock, in this shard or a later one.
 // A claim also waits for late reports, so that its count of a call does not depend on where its period ends.
 func (m *meter) awaits() bool {
+	for r := range m.unsettled {
+		if r.long != nil || m.overlaps(r.period()) {
+			return true
+		}
+	}
+	for _, s := range m.sessions {
+		if m.counted != nil && len(s.uncovered.expired) > 0 {
+			return true
+		}
+	}
+	return len(m.coming) > 0
+}
+
+// unsettled yields the requests that awaits is about, some more than once.
+func (m *meter) unsettled(yield func(*request) bool) {
 	waiting := slices.Collect(maps.Values(m.queued))
 	for _, s := range m.sessions {
 		waiting = slices.AppendSeq(waiting, maps.Values(s.leads))
@@ -473,12 +495,9 @@ func (m *meter) awaits() bool {
 			for _, r := range s.replies {
 				waiting = append(waiting, r.request)
 			}
-			if len(s.uncovered.expired) > 0 {
-				return true
-			}
 		}
 	}
-	return slices.ContainsFunc(waiting, func(r *request) bool { return m.overlaps(r.period()) })
+	slices.Values(waiting)(yield)
 }
 
 // moved takes a later step of a request that has queued. A job is answered only once it has run, which may be batches after its grant.

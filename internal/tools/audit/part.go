@@ -29,6 +29,10 @@ type part struct {
 	final bool
 	// links are as of the period's end. Guessed has the first that each session named in the period, where none was known from before.
 	links, guessed links
+	// long has the calls that outlasted this replay or an earlier one. They are not in counts.
+	long longCalls
+	// lingered is set if a call took so long that it may count otherwise in a period that ends sooner.
+	lingered bool
 }
 
 // row is the calls of one hour that were one coordinator's to answer.
@@ -82,20 +86,30 @@ func (p *part) within(period service.Range, hour int64) *part {
 	return &some
 }
 
-// sum makes the claim of a period from parts that do not overlap. It claims no call that may lie outside the period.
+// sum makes the claim of a period from parts that are in order and do not overlap. It claims no call that may lie outside the period.
 func sum(file *cluster.File, period service.Range, replyTime time.Duration, statements []*service.Statement, parts ...*part) *claim.Claim {
 	m, days := &claim.Claim{Cluster: file.ID, Period: period, ReplyTime: replyTime}, map[claim.Replies]claim.Counts{}
+	add := func(at row, n *claim.Counts) {
+		day := claim.Replies{Day: uint32(at.hour / claim.Day), Coordinator: at.coordinator}
+		all := days[day]
+		if all.Requests += n.Requests; at.doubt.Within(period).Len() < at.doubt.Len() {
+			all.Unknown += n.Requests
+		} else {
+			all.Late, all.LateApart, all.Unknown = all.Late+n.Late, all.LateApart+n.LateApart, all.Unknown+n.Unknown
+		}
+		days[day] = all
+	}
+	long := longCalls{}
 	for _, p := range parts {
 		m.Without, m.Runs = append(m.Without, p.without...), append(m.Runs, p.runs...)
 		for at, n := range p.counts {
-			day := claim.Replies{Day: uint32(at.hour / claim.Day), Coordinator: at.coordinator}
-			all := days[day]
-			if all.Requests += n.Requests; at.doubt.Within(period).Len() < at.doubt.Len() {
-				all.Unknown += n.Requests
-			} else {
-				all.Late, all.LateApart, all.Unknown = all.Late+n.Late, all.LateApart+n.LateApart, all.Unknown+n.Unknown
-			}
-			days[day] = all
+			add(at, n)
+		}
+		long.follow(p)
+	}
+	for _, call := range long {
+		if call.Requests > 0 {
+			add(call.row, &call.Counts)
 		}
 	}
 	for day, counts := range days {
@@ -134,15 +148,21 @@ func (p *part) Code(c *codec.Coder) {
 	c.String(&p.forged)
 	codec.U64s(c, &p.vouched)
 	codeMap(c, &p.counts, func(at *row, n **claim.Counts) {
-		c.Fixed(at.coordinator[:])
 		*n = cmp.Or(*n, new(claim.Counts))
-		for _, second := range []*int64{&at.hour, &at.doubt.From, &at.doubt.To} {
-			codec.U64(c, second)
-		}
-		for _, count := range []*uint64{&(*n).Requests, &(*n).Late, &(*n).LateApart, &(*n).Unknown} {
-			codec.U64(c, count)
-		}
+		codeRow(c, at, *n)
 	})
+	p.long.Code(c)
+	c.Bool(&p.lingered)
+}
+
+func codeRow(c *codec.Coder, at *row, n *claim.Counts) {
+	c.Fixed(at.coordinator[:])
+	for _, second := range []*int64{&at.hour, &at.doubt.From, &at.doubt.To} {
+		codec.U64(c, second)
+	}
+	for _, count := range []*uint64{&n.Requests, &n.Late, &n.LateApart, &n.Unknown} {
+		codec.U64(c, count)
+	}
 }
 
 // Code implements codec.Format.

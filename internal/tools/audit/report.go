@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -19,7 +20,11 @@ type Terms struct {
 	Without []string
 	// List, if set, is given each request that is not known to be prompt, one at a time.
 	List func(*Request)
+	// Overrun shortens maxOverrun, for tests.
+	Overrun time.Duration
 }
+
+func (t *Terms) overrun() time.Duration { return cmp.Or(t.Overrun, maxOverrun) }
 
 // Request is one that is late, unconfirmed or in doubt.
 type Request struct {

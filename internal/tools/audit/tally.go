@@ -14,7 +14,7 @@ import (
 
 // This file counts requests into a report.
 
-type class int
+type class uint8
 
 const (
 	reads class = iota
@@ -74,6 +74,8 @@ type tally struct {
 	finished     int                    // shards whose log has gone on well past the period
 	// links and guessed, if set, are those of a part. Links may begin with some from before the replay.
 	links, guessed links
+	// long has the calls that were handed to the replay, or that it has handed on.
+	long longCalls
 	// counted, if set, is given each call that is in a line.
 	counted func(shard uint16, r *request, late, known bool)
 	// abandoned, if set, is given the calls that gave up unsent.
@@ -111,7 +113,7 @@ func (t *tally) book(shard uint16, requests []*request) {
 		// As history does, it keeps all that may be of the period.
 		called := r.date()
 		first, last := r.period()
-		if !r.repeated && t.overlaps(first, last) && !t.leavesOut(r.session.author) {
+		if !r.repeated && (r.long != nil || t.overlaps(first, last)) && !t.leavesOut(r.session.author) {
 			if !t.covers(first) || !t.covers(last) {
 				t.maybeOutside++
 			}
