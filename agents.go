@@ -37,7 +37,7 @@ func (c *Client) connectAgents(ctx context.Context) (err error) {
 		c.asked.Label = label
 	}
 	c.agents, err = through.Open(ctx, through.Config{
-		Member: c.member, Addresses: c.agentAddresses, Lease: c.lease, Evidence: c.evidence.keep, Adopted: c.adopted,
+		Member: c.member, Addresses: c.agentAddresses, Lease: c.lease, Unsent: &unsent, Evidence: c.evidence.keep, Adopted: c.adopted,
 	})
 	return withCause(ctx, err)
 }

@@ -79,6 +79,7 @@ var kinds = []kind{
 	{ErrNoCall, unimplemented, ""},
 	{stream.ErrUnknown, unimplemented, ""},
 	{ErrNoToken, unauthenticated, ""},
+	{session.ErrOverloaded, deadlineExceeded, overloaded},
 	{context.Canceled, canceled, ""},
 	{context.DeadlineExceeded, deadlineExceeded, ""},
 	{os.ErrDeadlineExceeded, deadlineExceeded, ""},
@@ -87,7 +88,11 @@ var kinds = []kind{
 const (
 	prefix     = "lockledger: "
 	maxMessage = 4 << 10
+	overloaded = "overloaded"
 )
+
+// Overloaded reports whether the agent had too many calls waiting to finish this one in time.
+func Overloaded(f *stream.Failure) bool { return f.Reason == overloaded }
 
 // FailureOf gives an error its code and marks.
 func FailureOf(err error) *stream.Failure {

@@ -36,6 +36,8 @@ type Config struct {
 	Addresses []string
 	// Lease is how long a grant lasts without a renewal, and a stream without an answer.
 	Lease time.Duration
+	// Unsent counts the calls that wait to be sent, in all of the process.
+	Unsent *atomic.Int64
 	// Evidence is given each report about an agent that has lied.
 	Evidence func(*evidence.Verdict)
 	// Adopted is told of each new cluster file, and of any failure to save it.

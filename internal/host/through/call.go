@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/host/agentlink"
 	"github.com/lockledger/lockledger/internal/protocol/stream"
 	"github.com/lockledger/lockledger/internal/protocol/verify"
 )
@@ -52,7 +53,10 @@ func (k *call) writes() bool {
 func (c *conn) send(ctx context.Context, k *call) error {
 	k.conn, k.answered = c, make(chan struct{})
 	if k.takesRoom() {
-		if err := c.takeRoom(ctx); err != nil {
+		if err := c.admit(ctx); err != nil {
+			return err
+		} else if err := c.takeRoom(ctx); err != nil {
+			c.door.leave(false)
 			return err
 		} else if len(c.room) > 1 && c.agents.checked.Load() == nil {
 			c.agents.checked.CompareAndSwap(nil, new(verify.Certificates))
@@ -61,6 +65,7 @@ func (c *conn) send(ctx context.Context, k *call) error {
 	if !c.begin(k) {
 		if k.takesRoom() {
 			<-c.room
+			c.door.leave(false)
 		}
 		return errMoved
 	}
@@ -70,7 +75,7 @@ func (c *conn) send(ctx context.Context, k *call) error {
 	sent := k.sent
 	k.mu.Unlock()
 	if !sent {
-		c.waiting.Add(-1)
+		k.waitsNoMore(false)
 		c.leave()
 		c.ended(k)
 		return errMoved
@@ -96,9 +101,15 @@ func (c *conn) takeRoom(ctx context.Context) error {
 	}
 }
 
+func (k *call) waitsNoMore(overloaded bool) {
+	if k.conn.waiting.Add(-1); k.takesRoom() {
+		k.conn.door.leave(overloaded)
+	}
+}
+
 // Answered implements agentlink.Receiver.
 func (k *call) Answered(a *stream.Answer, err error) {
-	k.conn.waiting.Add(-1)
+	k.waitsNoMore(err == nil && a.Failure != nil && agentlink.Overloaded(a.Failure))
 	if k.err = err; err == nil {
 		k.conn.quiet.Store(0)
 		k.answer = stream.Answer{Failure: a.Failure, ValidMs: a.ValidMs, NowUs: a.NowUs, Proof: slices.Clone(a.Proof)}

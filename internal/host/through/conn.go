@@ -45,6 +45,7 @@ type conn struct {
 	waiting atomic.Int32 // calls that have no answer yet
 	quiet   atomic.Int32 // looks since the last answer
 	stamp   atomic.Pointer[stamp]
+	door    door
 
 	mu       sync.Mutex
 	calls    map[*call]bool // under way, or holding a grant
@@ -55,6 +56,7 @@ type conn struct {
 
 func (a *Agents) connect(ctx context.Context, n int) (*conn, error) {
 	c := &conn{agents: a, n: n, renewed: a.Member.Renewed(), left: make(chan struct{}), hung: make(chan struct{}), calls: map[*call]bool{}}
+	c.door.unsent, c.door.window = a.Unsent, noWindow
 	err := c.dial(ctx)
 	// The agent's certificate may be from an owner whom only a later cluster file names.
 	if known := a.Member.Newest().File; errors.Is(err, cluster.ErrForeign) && ask.CatchUp(ctx, a.Member).File.Set() > known.Set() {

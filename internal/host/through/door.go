@@ -1,0 +1,239 @@
+package through
+
+import (
+	"context"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lockledger/lockledger/internal/core/session"
+	"github.com/lockledger/lockledger/internal/protocol/stream"
+)
+
+// This file keeps a program from sending more than it and its agent can finish. Otherwise all calls would
+// wait in the stream and for the cores until their deadlines, and the renewals with them. See journal/overload-behind-agents.md.
+//
+// As in a session, a window bounds the requests under way, a line waits before it, and a call is refused if the line would take its time.
+// But a slow answer may be a wait for a lock. So only a slow stamp closes the window, or the agent's word that it is overloaded.
+
+const (
+	// So many requests may always be under way, and a worker with fewer asks for no stamps.
+	leastWindow = 32
+	noWindow    = math.MaxInt32
+	// A stream with more asks for a stamp this long after the last.
+	soundEvery = 10 * time.Millisecond
+	// A stamp is slow if it takes this much longer than the quickest.
+	slowStamp = 20 * time.Millisecond
+	// The window goes, and refusals end, once nothing has shown an overload for this long.
+	overloadLasts = time.Second
+	// Once a process has more unsent calls than this, each may wait for only a share of its time, since they take memory.
+	manyUnsent  = 16 << 10
+	shareOfTime = 4
+	// A refusal takes a trip, so that no loop can spin on them, but no longer than this.
+	longestRefusing = 50 * time.Millisecond
+)
+
+var began = time.Now()
+
+// clock takes no system call, unlike that of the leases.
+func clock() time.Duration { return time.Since(began) }
+
+// door is a stream's.
+type door struct {
+	unsent *atomic.Int64 // the process's
+
+	mu       sync.Mutex
+	open     int // requests that have been let in, and have no answer
+	window   int
+	line     []*waiter
+	sounding bool          // a goroutine asks for stamps
+	due      time.Duration // when it was to ask for the one that it awaits
+
+	// Since the last stamp.
+	stamped          time.Duration
+	came, left, shed int
+	wasSlow          bool
+	growth           float64       // of the window at the next, as a share
+	quickest         time.Duration // stamp
+	pace             float64       // answers in a nanosecond
+	overloadedUntil  time.Duration
+}
+
+type waiter struct {
+	came, deadline time.Duration
+	ended          bool // it has been told, or has given up
+	told           chan bool
+}
+
+// admit waits until a request may be sent. Unless it fails, leave must follow.
+func (c *conn) admit(ctx context.Context) error {
+	w, pause, sound := c.door.enter(ctx)
+	if sound {
+		go c.sound()
+	}
+	if pause > 0 {
+		time.Sleep(pause)
+		return session.ErrOverloaded
+	} else if w == nil {
+		return nil
+	}
+	err := errMoved
+	select {
+	case in := <-w.told:
+		if in {
+			return nil
+		}
+		return session.ErrOverloaded
+	case <-c.left:
+	case <-c.link.Stopping():
+	case <-ctx.Done():
+		err = new(Interrupted)
+	}
+	c.door.giveUp(w)
+	return err
+}
+
+// sound asks for stamps for as long as requests come. Its own wait for a core counts as a part of each.
+func (c *conn) sound() {
+	for more := true; more; {
+		if _, _, err := c.link.Ask(context.Background(), &stream.Call{Kind: stream.Stamp}); c.link.Err() != nil || err != nil {
+			c.leave()
+			return
+		}
+		if more = c.door.sounded(clock()); more {
+			time.Sleep(soundEvery)
+		}
+	}
+}
+
+// enter lets a request in, or gives it a place in the line, or a pause after which it is refused. Its caller may have to begin the sounding.
+func (d *door) enter(ctx context.Context) (_ *waiter, pause time.Duration, sound bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.open < leastWindow && len(d.line) == 0 {
+		d.open++
+		return nil, 0, false
+	}
+	now, deadline := clock(), time.Duration(0)
+	if t, bounded := ctx.Deadline(); bounded {
+		deadline = t.Sub(began)
+	}
+	sound = !d.sounding
+	w, pause := d.enterAt(now, deadline)
+	return w, pause, sound
+}
+
+func (d *door) enterAt(now, deadline time.Duration) (_ *waiter, pause time.Duration) {
+	if d.came++; !d.sounding {
+		d.sounding, d.due, d.stamped, d.left = true, now, now, 0
+	} else if now-d.due-d.quickest > slowStamp { // to await the stamp would let in all of an overload
+		d.window = min(d.window, max(d.open, leastWindow))
+	}
+	if d.open < d.window && len(d.line) == 0 {
+		d.open++
+		return nil, 0
+	} else if deadline != 0 && d.refuses(now, deadline-now) {
+		return nil, max(min(d.trip(), longestRefusing, deadline-now), 1)
+	}
+	w := &waiter{came: now, deadline: deadline, told: make(chan bool, 1)}
+	d.line = append(d.line, w)
+	d.unsent.Add(1)
+	return w, 0
+}
+
+// trip is how long a request is under way, on average.
+func (d *door) trip() time.Duration { return d.timeFor(d.open) }
+
+func (d *door) timeFor(answers int) time.Duration {
+	return time.Duration(min(float64(answers)/max(d.pace, 1e-9), float64(time.Hour)))
+}
+
+// refuses reports whether a call that has so much time would lose too much of it in the line. That is only
+// an estimate, so the oldest must bear it out, unless the process has too many to wait for that.
+func (d *door) refuses(now, has time.Duration) bool {
+	if now >= d.overloadedUntil || len(d.line) < leastWindow {
+		return false
+	}
+	mayWait, many := has/shareOfTime, d.unsent.Load() > manyUnsent
+	if !many {
+		mayWait = max(mayWait, has-4*d.trip())
+	}
+	return d.timeFor(len(d.line)) > mayWait && (many || now-d.line[0].came > mayWait/2)
+}
+
+// leave is told that a request has its answer, or was not sent.
+func (d *door) leave(overloaded bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.open--; overloaded {
+		d.shed++
+		d.window = max(min(d.window-1, d.open), leastWindow)
+	} else {
+		d.left++
+	}
+	if len(d.line) > 0 {
+		d.callNext(clock())
+	}
+}
+
+// callNext fills the window. In an overload it passes over those whose wait has left them no time for a job's two trips.
+func (d *door) callNext(now time.Duration) {
+	for len(d.line) > 0 && (d.line[0].ended || d.open < d.window) {
+		w := d.line[0]
+		if d.line[0], d.line = nil, d.line[1:]; w.ended {
+			continue
+		}
+		late := w.deadline != 0 && now < d.overloadedUntil && w.deadline-now < min(2*d.trip(), now-w.came)
+		if w.ended = true; !late {
+			d.open++
+		}
+		d.unsent.Add(-1)
+		w.told <- !late
+	}
+}
+
+func (d *door) giveUp(w *waiter) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if !w.ended {
+		w.ended = true
+		d.unsent.Add(-1)
+	} else if <-w.told {
+		d.open--
+	}
+	d.callNext(clock())
+}
+
+// sounded takes a stamp's answer, and reports whether to ask for another.
+func (d *door) sounded(now time.Duration) (more bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	took, passed := now-d.due, float64(max(now-d.stamped, 1))
+	if d.quickest == 0 || took < d.quickest || d.wasSlow && d.window == leastWindow { // then the delay is none of our making
+		d.quickest = max(took, 1)
+	}
+	if pace := float64(d.left) / passed; d.window == noWindow {
+		d.pace = pace
+	} else {
+		d.pace += (pace - d.pace) * min(passed/float64(overloadLasts/4), 1)
+	}
+	slow := took-d.quickest > slowStamp
+	switch {
+	case slow && d.wasSlow: // one alone is a pause
+		share := max(float64(slowStamp)/float64(took-d.quickest), 0.5)
+		d.window = max(int(float64(min(d.window, d.open))*share), leastWindow)
+		fallthrough
+	case d.shed > 0:
+		d.overloadedUntil, d.growth = now+overloadLasts, 0
+	case now >= d.overloadedUntil:
+		d.window = noWindow
+	case !slow && len(d.line) > 0: // ever faster, since the window may be full of waiters for locks
+		d.growth = min(d.growth+1.0/64, 1)
+		d.window += 1 + int(float64(min(d.window, noWindow/4))*d.growth)
+	}
+	d.callNext(now)
+	d.sounding = d.came > 0 || len(d.line) > 0 || d.window != noWindow
+	d.wasSlow, d.due, d.stamped, d.came, d.left, d.shed = slow, now+soundEvery, now, 0, 0, 0
+	return d.sounding
+}
