@@ -121,7 +121,10 @@ func (t Tree) Path(i int) Path {
 	if t.size <= 1 {
 		return nil
 	}
-	p := make(Path, 0, bits.Len(uint(t.size-1)))
+	return t.appendPath(make(Path, 0, bits.Len(uint(t.size-1))), i)
+}
+
+func (t Tree) appendPath(p Path, i int) Path {
 	for start, n := 0, t.size; n > 1; start, n, i = start+n, (n+1)/2, i/2 {
 		if i^1 < n {
 			p = append(p, Sibling{i%2 == 1, t.hashes[start+(i^1)]})

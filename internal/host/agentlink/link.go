@@ -32,7 +32,7 @@ type Link struct {
 	stopping chan struct{}
 	done     chan struct{}
 	maxCalls int
-	eager    bool // a write never waits
+	eager    *eager.Socket // if it is set, a write never waits
 
 	mu      sync.Mutex
 	last    uint32
@@ -40,6 +40,7 @@ type Link struct {
 	out     []byte
 	spare   []byte
 	writing bool
+	closing bool // once all is written
 	err     error
 }
 
@@ -55,7 +56,7 @@ type awaited struct {
 func Open(ctx context.Context, conn net.Conn, token string) (*Link, error) {
 	l := &Link{conn: conn, stopping: make(chan struct{}), done: make(chan struct{}), open: map[uint32]awaited{}}
 	if t, is := conn.(*tls.Conn); is {
-		_, l.eager = t.NetConn().(*eager.Socket)
+		l.eager, _ = t.NetConn().(*eager.Socket)
 	}
 	go l.read()
 	defer context.AfterFunc(ctx, func() { l.fail(context.Cause(ctx)) })()
@@ -86,6 +87,17 @@ func (l *Link) Err() error {
 
 // Close ends the stream, and waits for nothing.
 func (l *Link) Close() { l.fail(net.ErrClosed) }
+
+// CloseOnceSent is Close, after all that is queued has gone to the socket.
+func (l *Link) CloseOnceSent() {
+	l.mu.Lock()
+	writing := l.writing
+	l.closing = true
+	l.mu.Unlock()
+	if !writing {
+		l.Close()
+	}
+}
 
 func (l *Link) fail(why error) {
 	l.mu.Lock()
@@ -128,16 +140,28 @@ func (l *Link) Cancel(number uint32) {
 	}
 }
 
+// Drop gives a grant back. Nothing answers that, and its receiver hears no more.
+func (l *Link) Drop(grant uint32) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.forgetGrant(grant).granted && l.err == nil {
+		l.queue(&stream.Call{Kind: stream.Drop, Number: grant})
+	}
+}
+
 // queue lets go of the mutex for a while.
 func (l *Link) queue(call *stream.Call) {
 	if l.out = call.Append(l.out); l.writing {
 		return
 	}
 	// A worker with one job has nothing to gather, and saves waking a thread.
-	if l.eager && len(l.open) <= 2 {
+	if l.eager != nil && len(l.open) <= 2 {
+		if call.Kind == stream.Acquire {
+			l.eager.HoldAcks()
+		}
 		l.writeLot()
 	}
-	if l.writing = len(l.out) > 0; l.writing {
+	if l.writing = len(l.out) > 0 || l.closing; l.writing {
 		go l.write()
 	}
 }
@@ -145,11 +169,14 @@ func (l *Link) queue(call *stream.Call) {
 // write sends all that is queued in one piece, until nothing is.
 func (l *Link) write() {
 	l.mu.Lock()
-	defer l.mu.Unlock()
 	for len(l.out) > 0 {
 		l.writeLot()
 	}
+	closing := l.closing
 	l.writing = false
+	if l.mu.Unlock(); closing {
+		l.Close()
+	}
 }
 
 func (l *Link) writeLot() {

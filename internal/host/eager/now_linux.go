@@ -21,3 +21,12 @@ func transfer(call, fd uintptr, b []byte) (int, error) {
 	}
 	return int(n), nil
 }
+
+// With 0, TCP_QUICKACK has the kernel hold acknowledgements back for a reply to carry. With 2 it first sends any that is due.
+func holdAcks(fd uintptr, sendDue bool) {
+	mode := 0
+	if sendDue {
+		mode = 2
+	}
+	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_QUICKACK, mode) // only speed depends on it
+}

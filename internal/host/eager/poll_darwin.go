@@ -21,6 +21,7 @@ type polling interface {
 	read([]byte) (int, error)
 	write([]byte) (int, error)
 	waiting() waiting
+	holdAcks(bool)
 	closeAt(time.Time)
 	close() error
 }

@@ -92,6 +92,12 @@ func (e *polled) write(b []byte) (int, error) {
 	return write(uintptr(e.fd), b), nil
 }
 
+func (e *polled) holdAcks(sendDue bool) {
+	if e.fd >= 0 {
+		holdAcks(uintptr(e.fd), sendDue)
+	}
+}
+
 func (e *polled) closeAt(t time.Time) {
 	if e.deadline != nil {
 		e.deadline.Stop()

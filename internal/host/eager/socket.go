@@ -77,6 +77,22 @@ func write(fd uintptr, b []byte) int {
 	return max(n, 0)
 }
 
+// HoldAcks is for a quiet link that will answer its next message. Linux would acknowledge that in a packet of its own.
+func (s *Socket) HoldAcks() { s.holdAcks(false) }
+
+// AckNow is for a message that gets no answer. Once Linux has waited for one in vain, it acknowledges the next in a packet of its own too.
+func (s *Socket) AckNow() { s.holdAcks(true) }
+
+func (s *Socket) holdAcks(sendDue bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.polled != nil {
+		s.polled.holdAcks(sendDue)
+		return
+	}
+	_ = s.raw.Control(func(fd uintptr) { holdAcks(fd, sendDue) }) // it fails only on a closed connection
+}
+
 // waiting is a connection whose Write waits.
 type waiting interface {
 	io.Writer

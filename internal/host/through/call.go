@@ -168,13 +168,26 @@ func (k *call) giveUp() {
 	}
 }
 
-// end sends the call that ends a grant. It is nil if there is no grant to end.
-func (k *call) end(how stream.Call) *call {
+// mayEnd is true once, if there is a grant to end. Over must then follow.
+func (k *call) mayEnd() bool {
 	k.mu.Lock()
+	defer k.mu.Unlock()
 	open := k.granted && !k.ending
 	k.ending = true
-	k.mu.Unlock()
-	if !open {
+	return open
+}
+
+// drop gives any grant back, with no answer.
+func (k *call) drop() {
+	if k.mayEnd() {
+		k.conn.link.Drop(k.Number)
+		k.over()
+	}
+}
+
+// end sends the call that ends a grant. It is nil if there is no grant to end.
+func (k *call) end(how stream.Call) *call {
+	if !k.mayEnd() {
 		return nil
 	}
 	defer k.over() // afterwards, or a stream that is closing would be idle in between

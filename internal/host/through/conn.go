@@ -160,7 +160,7 @@ func (c *conn) ended(k *call) {
 		<-c.room
 	}
 	if idle {
-		c.link.Close()
+		c.link.CloseOnceSent()
 		c.agents.forget(c)
 	}
 }

@@ -134,7 +134,7 @@ func (a *Agent) serve(worker net.Conn) {
 				lie.ask(&passed)
 			}
 		}
-		if own.Kind != stream.Cancel {
+		if !own.Kind.IsNotice() {
 			calls.Store(own.Number, &own)
 		}
 		return passed.Append(nil)

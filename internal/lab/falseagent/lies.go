@@ -134,7 +134,7 @@ func forgeValue(a *Agent, _ *stream.Call, answer *stream.Answer) {
 		}
 		tree := merkle.NewWide(hashes)
 		for n := range c.Leaves {
-			c.Leaves[n].Path = tree.Path(n)
+			c.Leaves[n].Path = wire.Coded(tree.Path(n))
 		}
 		c.Later, c.Header.Root = nil, c.PartPath.Root(c.Stamp.PartHash(tree.Path(0).Root(hashes[0])))
 		digest := c.Header.Digest(file.ID)

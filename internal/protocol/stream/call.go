@@ -227,7 +227,7 @@ func (call *Call) Parse(m Message) error {
 }
 
 func (call *Call) code(c *codec.Coder) (known bool) {
-	if call.Kind != Hello && call.Kind != Cancel && !call.Options.code(c) {
+	if call.Kind != Hello && !call.Kind.IsNotice() && !call.Options.code(c) {
 		return false
 	}
 	switch call.Kind {

@@ -45,6 +45,7 @@ const (
 	Other
 	Cancel
 	HandOver
+	Drop
 )
 
 // The agent sends these.
@@ -58,11 +59,14 @@ const (
 var callNames = [...]string{
 	Hello: "Hello", Acquire: "Acquire", Release: "Release", Commit: "Commit", MarkDone: "MarkDone", MarkFailed: "MarkFailed",
 	Renew: "Renew", Get: "Get", Apply: "Apply", CallOff: "CallOff", Stamp: "Stamp", Other: "Other", Cancel: "Cancel",
-	HandOver: "HandOver",
+	HandOver: "HandOver", Drop: "Drop",
 }
 
 // IsCall reports whether this version knows the kind as a caller's.
 func (k Kind) IsCall() bool { return k != 0 && int(k) < len(callNames) }
+
+// IsNotice reports whether a caller's message has no body and no answer. Its number is that of an earlier call.
+func (k Kind) IsNotice() bool { return k == Cancel || k == Drop }
 
 // EndsGrant reports whether a call gives locks back.
 func (k Kind) EndsGrant() bool {

@@ -219,7 +219,7 @@ func proofOf(all ...clipped) (b []byte) {
 	for _, c := range all {
 		b = append(append(b, encode(&c.Place)...), 0, byte(len(c.shown)))
 		for _, i := range c.shown {
-			b = append(b, encode(&wire.Leaf{Item: c.part.items[i], Path: merkle.NewWide(c.part.leaves()).Path(i)})...)
+			b = append(b, encode(&wire.Leaf{Item: c.part.items[i], Path: wire.Coded(merkle.NewWide(c.part.leaves()).Path(i))})...)
 		}
 	}
 	return b

@@ -351,7 +351,7 @@ func (l *leg) share(writes []wire.Write) (own []wire.Write) {
 func (c *Call) Proof(f *cluster.File, writes []wire.Write) *wire.Proof {
 	p := &wire.Proof{Cluster: f.ID}
 	for i, t := range c.Tickets {
-		grant := wire.Shown{Item: t.Grant.Item, Path: t.Grant.Path, Place: *t.Grant.Place}
+		grant := wire.Shown{Item: t.Grant.Item, Path: t.Grant.Path.Decode(), Place: *t.Grant.Place}
 		left := grant.Content
 		if at, written := slices.BinarySearchFunc(writes, i, wire.Write.Compare); written {
 			left = *writes[at].Content(grant.Name)
@@ -360,7 +360,7 @@ func (c *Call) Proof(f *cluster.File, writes []wire.Write) *wire.Proof {
 			grant.Wrote = left
 		}
 		if p.Entries = append(p.Entries, grant); c.Verb != wire.Get && t.End.Leaf != nil && t.End != t.Grant && t.End.After.Content == left.Hash() {
-			end := wire.Shown{Item: t.End.Item, Path: t.End.Path, Place: *t.End.Place}
+			end := wire.Shown{Item: t.End.Item, Path: t.End.Path.Decode(), Place: *t.End.Place}
 			end.Content = left
 			p.Entries = append(p.Entries, end)
 		}

@@ -38,11 +38,9 @@ func (t *Trust) clippings(proof []byte) (all wire.Clippings, _ error) {
 	}
 	for i := range all {
 		e := &all[i]
-		root := e.Leaves[0].Path.Root(e.Leaves[0].Hash())
-		for n := 1; n < len(e.Leaves); n++ {
-			if l := &e.Leaves[n]; l.Path.Root(l.Hash()) != root {
-				return nil, ErrRoot
-			}
+		root, same := e.Root()
+		if !same {
+			return nil, ErrRoot
 		}
 		if err := placed(&e.Place, root); err != nil {
 			return nil, err

@@ -1,6 +1,9 @@
 package wire
 
 import (
+	"slices"
+	"sync"
+
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/base/merkle"
 	"github.com/lockledger/lockledger/internal/base/sig"
@@ -23,7 +26,61 @@ type Clipping struct {
 // Leaf is an echo, a sight or an entry, with its path to the root of its part's items. Only a grant has its Content.
 type Leaf struct {
 	Item
-	Path merkle.WidePath
+	Path CodedPath
+}
+
+// CodedPath is a merkle.WidePath as it travels. Most are only climbed once, and need no copy.
+type CodedPath []byte
+
+// pathRooms hold paths for a moment.
+var pathRooms = sync.Pool{New: func() any { return new([2]merkle.WidePath) }}
+
+func borrowPaths() *[2]merkle.WidePath { return pathRooms.Get().(*[2]merkle.WidePath) } //nolint:forcetypeassert // New makes them
+
+// Coded returns a path as it travels.
+func Coded(p merkle.WidePath) CodedPath {
+	c := codec.Writer(nil)
+	CodeWidePath(&c, &p)
+	return c.Rest()
+}
+
+// Decode returns the path.
+func (p CodedPath) Decode() (path merkle.WidePath) {
+	CodeWidePath(new(codec.Reader(p)), &path)
+	return path
+}
+
+func (p *CodedPath) code(c *codec.Coder) {
+	if !c.Reading() {
+		c.Fixed(*p)
+		return
+	}
+	room, rest := borrowPaths(), c.Rest()
+	defer pathRooms.Put(room)
+	codeWidePathIn(c, &room[0])
+	*p = rest[:len(rest)-len(c.Rest())]
+}
+
+// Root returns where the paths of all its leaves lead, unless they differ. An echo and its entries mostly share a group, which is then hashed once.
+func (e *Clipping) Root() (root sig.Hash, same bool) {
+	paths := borrowPaths()
+	defer pathRooms.Put(paths)
+	var groups [2][merkle.Width]sig.Hash
+	var last []sig.Hash
+	for i := range e.Leaves {
+		path, leaf := &paths[i%2], e.Leaves[i].Hash()
+		codeWidePathIn(new(codec.Reader(e.Leaves[i].Path)), path)
+		group := path.Group(groups[i%2][:0], leaf)
+		switch {
+		case i == 0:
+			root = path.Root(leaf)
+		case slices.Equal(group, last) && slices.Equal(path.Above, paths[1-i%2].Above):
+		case path.Root(leaf) != root:
+			return root, false
+		}
+		last = group
+	}
+	return root, true
 }
 
 // Hash is where the path starts.
@@ -57,7 +114,7 @@ func (l *Leaf) Code(c *codec.Coder) {
 			l.Content.Code(c)
 		}
 	}
-	CodeWidePath(c, &l.Path)
+	l.Path.code(c)
 }
 
 // Code implements codec.Format.
@@ -100,14 +157,18 @@ func NewCutter(d *Delivery, parts []*Part, opener Opener) *Cutter {
 // Append appends the clipping with the entries and echoes at these positions.
 func (k *Cutter) Append(b []byte, positions []int) []byte {
 	c := codec.Writer(be.AppendUint16(append(b, k.place...), uint16(len(positions))))
+	room := borrowPaths()
+	defer pathRooms.Put(room)
 	for _, i := range positions {
-		l := Leaf{Path: k.tree.Path(i)}
+		var l Leaf
 		if k.entries[i] != nil {
 			l.Item = *k.entries[i]
 		} else {
 			l.setOutcome(k.outcomes[i])
 		}
 		l.Code(&c)
+		k.tree.SetPath(&room[0], i)
+		CodeWidePath(&c, &room[0])
 	}
 	return c.Rest()
 }

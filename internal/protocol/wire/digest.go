@@ -2,6 +2,7 @@ package wire
 
 import (
 	hashes "hash"
+	"slices"
 	"sync"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
@@ -35,24 +36,43 @@ const maxPath = 32
 
 // CodePath codes a Merkle path.
 func CodePath(c *codec.Coder, p *merkle.Path) {
-	codec.List(c, p, func(s *merkle.Sibling, c *codec.Coder) {
-		c.Bool(&s.Left)
-		c.Fixed(s.Hash[:])
-	})
-	c.Require(len(*p) <= maxPath, "path too long")
+	if c.Reading() {
+		*p = nil
+	}
+	codePathIn(c, p)
 }
 
 // CodeWidePath codes a path in a wide tree.
 func CodeWidePath(c *codec.Coder, p *merkle.WidePath) {
+	if c.Reading() {
+		*p = merkle.WidePath{}
+	}
+	codeWidePathIn(c, p)
+}
+
+// codePathIn reads into the room that p has.
+func codePathIn(c *codec.Coder, p *merkle.Path) {
+	n := uint32(len(*p))
+	codec.U32(c, &n)
+	if c.Require(n <= maxPath, "path too long"); c.Reading() && c.Err() == nil {
+		*p = slices.Grow((*p)[:0], int(n))[:n]
+	}
+	for i := range *p {
+		c.Bool(&(*p)[i].Left)
+		c.Fixed((*p)[i].Hash[:])
+	}
+}
+
+func codeWidePathIn(c *codec.Coder, p *merkle.WidePath) {
 	n := uint8(len(p.Siblings))
 	codec.U8(c, &p.Before)
 	codec.U8(c, &n)
 	c.Require(p.Before <= n && n < merkle.Width, "not a group of leaves")
 	if c.Reading() && c.Err() == nil {
-		p.Siblings = make([]sig.Hash, n)
+		p.Siblings = slices.Grow(p.Siblings[:0], int(n))[:n]
 	}
 	for i := range p.Siblings {
 		c.Fixed(p.Siblings[i][:])
 	}
-	CodePath(c, &p.Above)
+	codePathIn(c, &p.Above)
 }

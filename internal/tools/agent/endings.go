@@ -56,6 +56,13 @@ func (c *call) beginEnding() {
 	}
 }
 
+// drop ends a grant whose caller wants no answer.
+func (c *call) drop() {
+	c.endHold(false)
+	unwaited.Listen(c.grant, nil)
+	c.leave()
+}
+
 // checkEnding refuses a call that leaves its grant as it is.
 func (c *call) checkEnding(g *call) error {
 	switch {

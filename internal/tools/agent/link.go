@@ -235,6 +235,10 @@ func (in *arrivals) count(bytes int) {
 }
 
 func (l *link) receive(m stream.Message, at time.Duration) error {
+	if m.Kind().IsNotice() && new(stream.Call).Parse(m) == nil {
+		l.heed(m.Kind(), m.Number())
+		return nil
+	}
 	c, err := parse(m)
 	if errors.Is(err, codec.ErrMalformed) {
 		return refusal{invalid(fmt.Errorf("the %v with the number %d is %w", c.Kind, c.Number, err))}
@@ -242,13 +246,9 @@ func (l *link) receive(m stream.Message, at time.Duration) error {
 	c.table, c.asked = &l.table, at
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	switch earlier := l.calls[c.Number]; {
+	switch {
 	case l.closed:
-	case c.Kind == stream.Cancel:
-		if earlier != nil {
-			earlier.giveUp(context.Canceled)
-		}
-	case c.Number == 0 || earlier != nil:
+	case c.Number == 0 || l.calls[c.Number] != nil:
 		return refusal{invalid(fmt.Errorf("the number %d is zero or in use", c.Number))}
 	case err != nil:
 		c.answer(nil, err)
@@ -256,6 +256,23 @@ func (l *link) receive(m stream.Message, at time.Duration) error {
 		l.take(c)
 	}
 	return nil
+}
+
+// heed takes a Cancel or a Drop. Its call or grant may have ended meanwhile.
+func (l *link) heed(notice stream.Kind, number uint32) {
+	l.mu.Lock()
+	switch c := l.calls[number]; {
+	case l.closed || c == nil:
+	case notice == stream.Cancel:
+		c.giveUp(context.Canceled)
+	case c.state == held:
+		c.drop()
+	}
+	idle := len(l.calls) == 0
+	l.mu.Unlock()
+	if idle && l.guest != nil {
+		l.socket.AckNow()
+	}
 }
 
 // parse returns a call that outlasts its message, except for a commit's values.
