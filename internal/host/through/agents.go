@@ -61,12 +61,13 @@ type Agents struct {
 	dialling chan struct{} // closed once the round of dials has ended
 	pause    time.Duration // before the next round
 	failure  error         // of the last
+	choice
 }
 
 // Open connects to one of the agents, which it picks at random.
 func Open(ctx context.Context, config Config) (*Agents, error) {
 	a := &Agents{Config: config, conns: map[*conn]bool{}, following: semaphore.NewWeighted(1), sessions: make([]atomic.Uint64, len(config.Member.File.Shards))}
-	a.Addresses = slices.Clone(a.Addresses)
+	a.Addresses, a.shunned = slices.Clone(a.Addresses), make([]time.Duration, len(a.Addresses))
 	rand.Shuffle(len(a.Addresses), func(i, j int) { a.Addresses[i], a.Addresses[j] = a.Addresses[j], a.Addresses[i] })
 	a.open, a.end = context.WithCancel(context.Background())
 	if _, err := a.conn(ctx); err != nil {
@@ -79,6 +80,7 @@ func Open(ctx context.Context, config Config) (*Agents, error) {
 // conn returns the stream for a new call. Without a deadline, it waits for one as long as a session would for its cluster.
 func (a *Agents) conn(ctx context.Context) (*conn, error) {
 	if c := a.current.Load(); c.serves() {
+		c.returnIfDue()
 		return c, nil
 	}
 	var giveUp <-chan time.Time
@@ -134,8 +136,10 @@ func (a *Agents) replace(first int, pause time.Duration) {
 	}
 	old := a.current.Load()
 	c, err := old, error(nil)
-	if !old.serves() || old.silent() {
-		c, err = a.dialRound(first, old)
+	if !old.serves() {
+		c, err = a.dialRound(a.inTurn(first))
+	} else if old.silent() {
+		c, err = a.dialRound(a.inTurn(old.n + 1)[:len(a.Addresses)-1])
 	}
 	a.mu.Lock()
 	close(a.dialling)
@@ -144,31 +148,40 @@ func (a *Agents) replace(first int, pause time.Duration) {
 	if a.dialling, a.failure = nil, err; !old.serves() {
 		a.pause = min(max(2*a.pause, firstPause), longestPause)
 	}
-	switch {
-	case err != nil || c == old:
-	case a.open.Err() != nil:
-		c.link.Close()
-	default:
-		a.conns[c], a.next = true, (c.n+1)%len(a.Addresses)
-		a.current.Store(c)
-		go old.retire()
+	if err == nil && c != old {
+		a.take(c, old)
 	}
 }
 
-// dialRound returns the first agent that answers. A stream that is only silent is not dialled again.
-func (a *Agents) dialRound(first int, old *conn) (*conn, error) {
+// take gives new calls to a stream, unless another has replaced the old one meanwhile. Its caller has the mutex.
+func (a *Agents) take(c, old *conn) {
+	if a.open.Err() != nil || a.current.Load() != old {
+		c.link.Close()
+		return
+	}
+	a.conns[c], a.next = true, (c.n+1)%len(a.Addresses)
+	c.planReturn()
+	a.current.Store(c)
+	go old.retire()
+}
+
+// inTurn returns the numbers of all addresses, from one on.
+func (a *Agents) inTurn(first int) []int {
+	order := make([]int, len(a.Addresses))
+	for i := range order {
+		order[i] = (first + i) % len(order)
+	}
+	return order
+}
+
+// dialRound returns the first of some agents that answers.
+func (a *Agents) dialRound(order []int) (*conn, error) {
 	ctx, cancel := context.WithTimeout(a.open, dialWithin)
 	defer cancel()
 	_ = a.Member.Refresh() // a certificate that is of no use leaves the last in force
 	type outcome struct {
 		*conn
 		err error
-	}
-	order := make([]int, 0, len(a.Addresses))
-	for i := range a.Addresses {
-		if n := (first + i) % len(a.Addresses); !old.serves() || n != old.n {
-			order = append(order, n)
-		}
 	}
 	outcomes, failure := make(chan outcome), errNoOther
 	for waiting := 0; len(order) > 0 || waiting > 0; {
@@ -207,7 +220,7 @@ var errNoOther = errors.New("the agent is silent")
 func (a *Agents) served() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.pause = 0
+	a.pause, a.doubts = 0, 0
 }
 
 func (a *Agents) forget(c *conn) {

@@ -47,6 +47,10 @@ type conn struct {
 	stamp   atomic.Pointer[stamp]
 	door    door
 
+	// These are by clock.
+	returnAt     atomic.Int64 // when to try the agents that come before it
+	failingSince atomic.Int64 // or zero, if the last request was served
+
 	mu       sync.Mutex
 	calls    map[*call]bool // under way, or holding a grant
 	watch    *time.Timer

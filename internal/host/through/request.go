@@ -67,6 +67,9 @@ func (a *Agents) do(ctx context.Context, how stream.Call, op wire.Op, runBy time
 		}
 		r := &Request{Call: verify.Call{Op: op}, runBy: runBy, agents: a, call: &call{Call: how, conn: c}}
 		answer, err := r.try(ctx, c, lost)
+		if r.call.sent {
+			c.noteOutcome(answer, err)
+		}
 		if errors.Is(err, errLie) {
 			lies++
 		}
@@ -147,7 +150,9 @@ func (r *Request) check(ctx context.Context, k *call, then []*cluster.File, show
 		return 0, k.hearsay()
 	case answer != verify.Unproved:
 		r.noteSessions()
-		k.conn.served.Do(a.served)
+		if !slices.Contains(denials, answer) {
+			k.conn.served.Do(a.served)
+		}
 		return answer, nil
 	case k.writes() && r.Spans():
 		return 0, errors.New("the agent says that it is saved, but has no proof from every shard")
@@ -166,6 +171,7 @@ func (r *Request) noteSessions() {
 // report keeps the evidence of a lie, and leaves the agent.
 func (r *Request) report(k *call, lie error) error {
 	k.conn.leave()
+	k.conn.shun()
 	member := r.agents.Member.Newest()
 	shard := member.File.ShardOf(r.Claims[0].Name)
 	accusation := evidence.Accusation{Charge: evidence.BadAgent, Shard: shard, Epoch: cluster.FirstEpoch(member.File.Set()), Accused: k.conn.key}
