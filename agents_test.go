@@ -441,3 +441,70 @@ func TestAnAgentThatIsBusyWithHandshakesIsDialledAgain(t *testing.T) {
 		t.Errorf("Open gives %v", err)
 	}
 }
+
+func TestADroppedGrantIsFreedAndLost(t *testing.T) {
+	t.Parallel()
+	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Shards: 2, Agents: new(1)})
+	for _, agents := range [][]string{nil, b.cluster.AgentAddresses()} {
+		for _, names := range [][]string{{b.on(0, "a")}, {b.on(0, "a"), b.on(1, "b")}} {
+			w := b.through(agents, lockledger.WithLease(time.Minute))
+			g := w.hold(lockledger.Exclusive(names[0]), lockledger.Exclusive(names[len(names)-1]))
+			g.Set(names[0], []byte("never saved"))
+			g.Drop()
+			g.Drop()
+			<-g.Lost()
+			b.check(g.Release(b.ctx))
+			if len(names) == 1 { // its last words must still leave
+				w.Close()
+			}
+			soon, cancel := context.WithTimeout(b.ctx, 30*time.Second)
+			values, err := b.Get(soon, names...)
+			if cancel(); err != nil || values[0] != nil {
+				t.Errorf("through %v, %v then have %q, %v", agents, names, values, err)
+			}
+		}
+	}
+}
+
+func TestAWorkerLeavesAnAgentThatGetsNothingDone(t *testing.T) {
+	t.Parallel()
+	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Agents: new(1)})
+	refuser := b.falseAgent(b.cluster.Profile())
+	refuser.Tell(falseagent.Refusal)
+	for refuser.Told() == 0 { // a worker picks its first agent at random
+		w := b.through([]string{refuser.Address(), b.cluster.AgentAddresses()[0]})
+		w.ReturnAfter(time.Millisecond)
+		for _, err := w.Get(b.ctx, "a"); err != nil; _, err = w.Get(b.ctx, "a") {
+			if time.Sleep(50 * time.Millisecond); !errors.Is(err, lockledger.ErrDenied) {
+				t.Fatal(err)
+			}
+		}
+		for range 100 {
+			w.has("a", "nil")
+		}
+	}
+}
+
+func TestAWorkerReturnsToAnAgentThatIsBack(t *testing.T) {
+	t.Parallel()
+	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Agents: new(1)})
+	agents := []*falseagent.Agent{b.falseAgent(b.cluster.Profile()), b.falseAgent(b.cluster.Profile())}
+	for _, a := range agents {
+		a.Tell(falseagent.Fault(func(stream.Kind) {}, func() {}, stream.Get)) // which counts them
+	}
+	w := b.through([]string{agents[0].Address(), agents[1].Address()})
+	w.ReturnAfter(time.Second)
+	if w.has("a", "nil"); agents[0].Told() == 0 {
+		slices.Reverse(agents)
+	}
+	agents[0].HangUp()
+	for agents[1].Told() == 0 {
+		w.has("a", "nil")
+	}
+	g := w.hold(lockledger.Exclusive("held"))
+	for before := agents[0].Told(); agents[0].Told() == before; time.Sleep(10 * time.Millisecond) {
+		w.has("a", "nil")
+	}
+	g.Set("held", []byte("1"))
+	b.check(g.Commit(b.ctx))
+}

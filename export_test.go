@@ -43,3 +43,6 @@ func (g *Grant) SaveIDAsEarlierReleases() {
 	ids.Job = wire.NewMemo(g.claims(), nil)
 	g.request.IDs = &ids
 }
+
+// ReturnAfter shortens the time after which a client behind agents tries those that it has left.
+func (c *Client) ReturnAfter(d time.Duration) { c.agents.ReturnAfter = d }

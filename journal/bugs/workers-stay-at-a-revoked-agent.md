@@ -9,6 +9,6 @@
 **Fix.** At the first such refusal the agent says `Stopping` to all its callers, and refuses new ones. It leaves the proof out of a refused read or acquire, so that call moves too.
 A write keeps its proof, since "denied" tells more than "unknown". The agent then probes the cluster each second, and takes callers again once it is served. No worker had to change, in any language.
 
-A revoked agent that lies can still refuse its workers' calls. Stop it, or take it off their list.
+A revoked agent that lied could still refuse its workers' calls, [until they learnt to leave by themselves](../choosing-an-agent.md).
 
 **Test.** `TestWorkersLeaveAnAgentWhoseKeyIsRevoked`, which failed before.

@@ -47,6 +47,8 @@ type Config struct {
 // Agents is a worker's way to its agents. New calls go to one of them, until that fails. Any goroutine may use it.
 type Agents struct {
 	Config
+	// ReturnAfter is about how often the worker tries the agents that it likes better.
+	ReturnAfter time.Duration
 
 	open      context.Context // ends with Close
 	end       context.CancelFunc
@@ -66,7 +68,7 @@ type Agents struct {
 
 // Open connects to one of the agents, which it picks at random.
 func Open(ctx context.Context, config Config) (*Agents, error) {
-	a := &Agents{Config: config, conns: map[*conn]bool{}, following: semaphore.NewWeighted(1), sessions: make([]atomic.Uint64, len(config.Member.File.Shards))}
+	a := &Agents{Config: config, ReturnAfter: returnAfter, conns: map[*conn]bool{}, following: semaphore.NewWeighted(1), sessions: make([]atomic.Uint64, len(config.Member.File.Shards))}
 	a.Addresses, a.shunned = slices.Clone(a.Addresses), make([]time.Duration, len(a.Addresses))
 	rand.Shuffle(len(a.Addresses), func(i, j int) { a.Addresses[i], a.Addresses[j] = a.Addresses[j], a.Addresses[i] })
 	a.open, a.end = context.WithCancel(context.Background())

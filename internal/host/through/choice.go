@@ -13,10 +13,8 @@ import (
 // Each worker has the agents in a random order of its own, and goes back to an earlier one when it can. So they share the load again after a restart.
 // And it leaves one that gets nothing done, such as an agent that is cut off from the cluster, or hides that its key is revoked.
 
-// ReturnAfter is about how often a worker tries the agents that it likes better. Tests shorten it.
-var ReturnAfter = time.Minute
-
 const (
+	returnAfter = time.Minute
 	// An agent is left once calls have failed for this long, and none has been served. The time doubles with each such move, since all may fail alike.
 	firstDoubt   = 2 * time.Second
 	longestDoubt = time.Minute
@@ -61,7 +59,9 @@ func (c *conn) shun() {
 	c.agents.shunned[c.n] = clock() + shunFor
 }
 
-func (c *conn) planReturn() { c.returnAt.Store(int64(clock() + ReturnAfter/2 + rand.N(ReturnAfter))) }
+func (c *conn) planReturn() {
+	c.returnAt.Store(int64(clock() + c.agents.ReturnAfter/2 + rand.N(c.agents.ReturnAfter)))
+}
 
 // returnIfDue is for a stream that is about to get a call.
 func (c *conn) returnIfDue() {

@@ -2,7 +2,6 @@ package through
 
 import (
 	"context"
-	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,12 +19,13 @@ import (
 const (
 	// So many requests may always be under way, and a worker with fewer asks for no stamps.
 	leastWindow = 32
-	noWindow    = math.MaxInt32
+	// Without an overload the window is at least this, and twice what is in use.
+	usualWindow = 1024
 	// A stream with more asks for a stamp this long after the last.
 	soundEvery = 10 * time.Millisecond
 	// A stamp is slow if it takes this much longer than the quickest.
 	slowStamp = 20 * time.Millisecond
-	// The window goes, and refusals end, once nothing has shown an overload for this long.
+	// Refusals end once nothing has shown an overload for this long.
 	overloadLasts = time.Second
 	// Once a process has more unsent calls than this, each may wait for only a share of its time, since they take memory.
 	manyUnsent  = 16 << 10
@@ -42,6 +42,7 @@ func clock() time.Duration { return time.Since(began) }
 // door is a stream's.
 type door struct {
 	unsent *atomic.Int64 // the process's
+	clock  func() time.Duration
 
 	mu       sync.Mutex
 	open     int // requests that have been let in, and have no answer
@@ -50,14 +51,15 @@ type door struct {
 	sounding bool          // a goroutine asks for stamps
 	due      time.Duration // when it was to ask for the one that it awaits
 
-	// Since the last stamp.
+	quickest, lastTook time.Duration // stamps
+	pace               float64       // answers in a nanosecond
+	growth             float64       // of the window at the last stamp, as a share
+	overloadedUntil    time.Duration
+
+	// These are of the last stamp, and since.
 	stamped          time.Duration
+	mostOpen         int
 	came, left, shed int
-	wasSlow          bool
-	growth           float64       // of the window at the next, as a share
-	quickest         time.Duration // stamp
-	pace             float64       // answers in a nanosecond
-	overloadedUntil  time.Duration
 }
 
 type waiter struct {
@@ -70,7 +72,7 @@ type waiter struct {
 func (c *conn) admit(ctx context.Context) error {
 	w, pause, sound := c.door.enter(ctx)
 	if sound {
-		go c.sound()
+		go c.sound() //nolint:gosec // it serves all calls
 	}
 	if pause > 0 {
 		time.Sleep(pause)
@@ -115,7 +117,7 @@ func (d *door) enter(ctx context.Context) (_ *waiter, pause time.Duration, sound
 		d.open++
 		return nil, 0, false
 	}
-	now, deadline := clock(), time.Duration(0)
+	now, deadline := d.clock(), time.Duration(0)
 	if t, bounded := ctx.Deadline(); bounded {
 		deadline = t.Sub(began)
 	}
@@ -126,12 +128,11 @@ func (d *door) enter(ctx context.Context) (_ *waiter, pause time.Duration, sound
 
 func (d *door) enterAt(now, deadline time.Duration) (_ *waiter, pause time.Duration) {
 	if d.came++; !d.sounding {
-		d.sounding, d.due, d.stamped, d.left = true, now, now, 0
-	} else if now-d.due-d.quickest > slowStamp { // to await the stamp would let in all of an overload
-		d.window = min(d.window, max(d.open, leastWindow))
+		d.sounding, d.due, d.stamped, d.mostOpen, d.left = true, now, now, d.open, 0
 	}
 	if d.open < d.window && len(d.line) == 0 {
 		d.open++
+		d.mostOpen = max(d.mostOpen, d.open)
 		return nil, 0
 	} else if deadline != 0 && d.refuses(now, deadline-now) {
 		return nil, max(min(d.trip(), longestRefusing, deadline-now), 1)
@@ -173,7 +174,7 @@ func (d *door) leave(overloaded bool) {
 		d.left++
 	}
 	if len(d.line) > 0 {
-		d.callNext(clock())
+		d.callNext(d.clock())
 	}
 }
 
@@ -187,6 +188,7 @@ func (d *door) callNext(now time.Duration) {
 		late := w.deadline != 0 && now < d.overloadedUntil && w.deadline-now < min(2*d.trip(), now-w.came)
 		if w.ended = true; !late {
 			d.open++
+			d.mostOpen = max(d.mostOpen, d.open)
 		}
 		d.unsent.Add(-1)
 		w.told <- !late
@@ -202,7 +204,7 @@ func (d *door) giveUp(w *waiter) {
 	} else if <-w.told {
 		d.open--
 	}
-	d.callNext(clock())
+	d.callNext(d.clock())
 }
 
 // sounded takes a stamp's answer, and reports whether to ask for another.
@@ -210,30 +212,31 @@ func (d *door) sounded(now time.Duration) (more bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	took, passed := now-d.due, float64(max(now-d.stamped, 1))
-	if d.quickest == 0 || took < d.quickest || d.wasSlow && d.window == leastWindow { // then the delay is none of our making
+	if d.quickest == 0 || took < d.quickest || d.mostOpen <= leastWindow { // so few cause no delay
 		d.quickest = max(took, 1)
 	}
-	if pace := float64(d.left) / passed; d.window == noWindow {
-		d.pace = pace
+	if pace := float64(d.left) / passed; now >= d.overloadedUntil {
+		d.pace = (d.pace + pace) / 2
 	} else {
 		d.pace += (pace - d.pace) * min(passed/float64(overloadLasts/4), 1)
 	}
-	slow := took-d.quickest > slowStamp
-	switch {
-	case slow && d.wasSlow: // one alone is a pause
-		share := max(float64(slowStamp)/float64(took-d.quickest), 0.5)
-		d.window = max(int(float64(min(d.window, d.open))*share), leastWindow)
+	// One slow stamp alone is a pause.
+	switch lasting := min(took, d.lastTook) - d.quickest; {
+	case lasting > slowStamp:
+		d.window = max(int(float64(min(d.window, d.open))*float64(slowStamp)/float64(lasting)), leastWindow)
 		fallthrough
 	case d.shed > 0:
 		d.overloadedUntil, d.growth = now+overloadLasts, 0
+	case took-d.quickest > slowStamp:
 	case now >= d.overloadedUntil:
-		d.window = noWindow
-	case !slow && len(d.line) > 0: // ever faster, since the window may be full of waiters for locks
+		d.window = max(2*d.mostOpen, d.window-d.window/16, usualWindow)
+	case len(d.line) > 0: // ever faster, since the window may be full of waiters for locks
 		d.growth = min(d.growth+1.0/64, 1)
-		d.window += 1 + int(float64(min(d.window, noWindow/4))*d.growth)
+		d.window += 1 + int(float64(d.open)*d.growth)
 	}
 	d.callNext(now)
-	d.sounding = d.came > 0 || len(d.line) > 0 || d.window != noWindow
-	d.wasSlow, d.due, d.stamped, d.came, d.left, d.shed = slow, now+soundEvery, now, 0, 0, 0
+	d.sounding = d.came > 0 || len(d.line) > 0 || d.window < usualWindow
+	d.lastTook, d.due = took, now+soundEvery
+	d.stamped, d.mostOpen, d.came, d.left, d.shed = now, d.open, 0, 0, 0
 	return d.sounding
 }

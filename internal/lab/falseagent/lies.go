@@ -78,6 +78,9 @@ var Lies = []*Lie{
 	{"already paid, under another id", []stream.Kind{stream.Acquire, stream.Apply}, false, func(call *stream.Call) { call.IDs = []stream.ID{{Name: SpentID}} }, nil},
 }
 
+// Refusal is no lie that a worker could show. An agent whose key is revoked can keep it up.
+var Refusal = &Lie{About: requests, say: fail(session.ErrDenied)}
+
 // Deceptions returns the lies for a recorded load. They write nothing of their own and strand no lock, as any agent could.
 func Deceptions() (lies []*Lie) {
 	for _, lie := range Lies {
