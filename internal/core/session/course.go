@@ -7,5 +7,5 @@ func (r *Request) Course() (granted, saved uint64, queued bool) {
 			granted, saved = max(granted, rec.Grant.delivery.Header.Index), rec.end.ack.delivery.Header.Index
 		}
 	}
-	return granted, saved, r.queued
+	return granted, saved, r.Op.queued
 }
