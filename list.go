@@ -77,7 +77,7 @@ func (c *Client) list(ctx context.Context, prefix, after string, yield func(stri
 		return err
 	}
 	if err := atOnce(cursors, func(k *cursor) error {
-		if k.shard > 0 { // the first is the home of all its transfers
+		if len(cursors) > 1 {
 			if err := c.awaitTransfers(ctx, k, first); err != nil {
 				return err
 			}

@@ -18,7 +18,7 @@ func (c *Client) awaitTransfers(ctx context.Context, k *cursor, homes []cursor) 
 		if err != nil {
 			return err
 		}
-		for home := range k.shard {
+		for home := range uint16(len(homes)) {
 			own := slices.DeleteFunc(slices.Clone(pins), func(p wire.PinnedRecord) bool { return p.Home.Shard != home })
 			owed := func(pins []wire.PinnedRecord) ([]wire.PinnedRecord, error) {
 				page, err := askPatiently[wire.Pins](ctx, c, &homes[home], wire.DecidedTopic, &wire.DecidedWanted{Certified: homes[home].wanted.Certified, Pins: pins})

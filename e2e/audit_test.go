@@ -208,3 +208,31 @@ func TestTheAuditTakesNoAnsweredRepeatForACallThatGaveUp(t *testing.T) {
 		t.Errorf("every call was answered, and the audit counts %d writes and %d calls that gave up", report.Writes.Requests, report.ExpiredUnsent)
 	}
 }
+
+func TestTheAuditCountsEachTransferToAFeeAccountOnce(t *testing.T) {
+	ctx := begin(t)
+	c := ownCluster(t, t.TempDir(), "--witnesses", "3", "--coordinators", "1", "--shards", "3")
+	client, fees := open(ctx, t, c.profile()), onShard(t, c, "fees", 1)
+	time.Sleep(100 * time.Millisecond) // past the requests with which the cluster was found ready
+	from := time.Now().Format(time.RFC3339Nano)
+	const transfers = 200
+	var calls sync.WaitGroup
+	for i := range transfers {
+		calls.Go(func() {
+			payer := lockledger.Add(fmt.Sprint("from/", i), -1).AtLeast(int64(-i % 2))
+			if _, err := client.Apply(ctx, lockledger.Once(fmt.Sprint("job/", i)), payer, lockledger.Add(fees, 1)); errors.Is(err, lockledger.ErrCondition) != (i%2 == 0) {
+				t.Errorf("transfer %d gives %v", i, err)
+			}
+		})
+	}
+	calls.Wait()
+	must(t, client.Close())
+	stdout, stderr, _ := command(ctx, t, "audit", "--json", "--profile", filepath.Join(c.dir, "reader"), "--from", from, "--reply-time", "1h")
+	var r audit.Report
+	if err := json.Unmarshal([]byte(stdout), &r); err != nil {
+		t.Fatal(err, stderr)
+	}
+	if w := r.Writes; w.Requests != transfers || w.Unconfirmed+r.Reads.Requests+r.Commits.Requests+r.Releases.Requests != 0 {
+		t.Errorf("%d calls are counted as %+v", transfers, []audit.Line{r.Reads, w, r.Commits, r.Releases})
+	}
+}

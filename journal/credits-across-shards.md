@@ -1,6 +1,6 @@
 # A fee account that several shards credit
 
-**This is a design and [a model](../models/credits/rules.md). It is not in the product.**
+**What was built is in [models/posts](../models/posts/rules.md). The design below was not.**
 
 ## The problem
 

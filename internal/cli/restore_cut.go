@@ -117,7 +117,7 @@ func describeWrite(w *follow.Write, none string) string {
 	}
 	what := fmt.Sprintf("%s version %d, by the key %s", recordOrJob(w.Name), w.Version, w.Label())
 	if w.Batch == 0 {
-		return what + ", as the rest of a transfer that a lower shard had decided"
+		return what + ", as the rest of a transfer that another shard had decided"
 	}
 	return fmt.Sprintf("%s, in batch %d from %s", what, w.Batch, describeWhen(w.When))
 }

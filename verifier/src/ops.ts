@@ -33,8 +33,8 @@ export function readWrites(r: Reader): number {
   return sizeOf(writes.map((w) => w.size));
 }
 
-function readDecision(r: Reader): void {
-  const own = readWrites(r);
+/** `own` is the size of the home's values. */
+function readLegs(r: Reader, own: number): void {
   const legs = r.short(() => ({ pin: readRef(r), size: readWrites(r) }), 1);
   must(
     ascend(legs, (leg) => leg.pin.shard),
@@ -46,6 +46,7 @@ function readDecision(r: Reader): void {
 
 const [get, apply, hold, reserve, evictClient, revoke, freeze, commitIf, renew] = [14, 15, 16, 17, 18, 19, 20, 21, 22];
 const [revokeListed, narrow, holdOn, applyInTurn, peek, isOpen] = [23, 24, 25, 26, 27, 28];
+const [applyPost, lentPin] = [30, 31]; // 29 opens a home, and has no arguments
 const [add, subtract, put, spend] = [1, 2, 3, 5];
 const memoSize = 12;
 
@@ -66,14 +67,27 @@ function readChange(r: Reader) {
   return { action, size: action === put ? readValue(r) : 0 };
 }
 
-function readPlan(r: Reader, names: Buffer[]): void {
+/** Returns the size of its values. */
+function readPlan(r: Reader, names: Buffer[]): number {
   r.u64();
   const changes = r.short(readChange, names.length, names.length);
-  sizeOf(changes.map((change) => change.size));
+  const size = sizeOf(changes.map((change) => change.size));
   const fits = changes.every((change, i) => (change.action === spend) === (names[i]?.[0] === 0));
   must(fits, "malformed", "only a Once id is spent, and nothing else is done to it");
   if (changes[0]?.action === spend) r.take(memoSize);
+  return size;
 }
+
+function readPost(r: Reader, names: Buffer[], own: number): void {
+  readRef(r);
+  const [stop, ids] = [r.u16(), names.filter((name) => name[0] === 0).length];
+  must(stop === 0 || (stop > ids && stop <= names.length + 1), "malformed", "a stop before an id, or beyond the plan");
+  r.flag();
+  readLegs(r, own);
+}
+
+// The verbs whose layouts begin like another's.
+const alike: Record<number, number> = { [holdOn]: hold, [applyInTurn]: apply, [applyPost]: apply, [lentPin]: 7 };
 
 function readTurn(r: Reader, names: Buffer[]): void {
   must(r.u64() > 0n && names.filter((name) => name[0] === 0).length === 1, "malformed", "a turn with no line or id");
@@ -108,17 +122,19 @@ function readTerms(r: Reader, verb: number, names: Buffer[]): void {
 function readToFirstClaim(r: Reader): Buffer | undefined {
   while (!r.done) {
     const first = r.u8();
-    const named = within(first % nonceBit, 1, isOpen);
-    const verb = named === holdOn ? hold : named === applyInTurn ? apply : named; // their layouts begin alike
+    const named = within(first % nonceBit, 1, lentPin);
+    const verb = alike[named] ?? named;
     const hasDeadline = (first & deadlineBit) !== 0;
     must(!hasDeadline || [apply, 4, 9].includes(verb), "malformed", "a deadline with a verb that takes none");
     r.u64();
     if (first & nonceBit) readNonce(r, verb);
+    if (named === lentPin) r.flag();
     if (verb === 7 || verb === 8 || verb === isOpen) readRef(r);
     if (withClaims.includes(verb)) {
       const names = readNames(r, verb);
       if (verb === 13) r.take(memoSize);
-      if (verb === apply) readPlan(r, names);
+      const size = verb === apply ? readPlan(r, names) : 0;
+      if (named === applyPost) readPost(r, names, size);
       if (named === applyInTurn) readTurn(r, names);
       if (first >= termsBit) readTerms(r, verb, names);
       if (hasDeadline) readDeadline(r);
@@ -150,7 +166,7 @@ function readToFirstClaim(r: Reader): Buffer | undefined {
       readClientRole(r);
       r.sig();
     }
-    if (verb === 9) readDecision(r);
+    if (verb === 9) readLegs(r, readWrites(r));
     if (hasDeadline) readDeadline(r);
     if (verb === 12) r.take(2 + 32);
     if (verb === reserve) {

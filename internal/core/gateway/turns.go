@@ -77,7 +77,7 @@ func (t *turns) classOf(f *wire.Frame) class {
 	}
 	c := upkeep
 	_ = t.op.ReadEach(f.Ops, func() bool { // the rules run nothing after a broken operation either
-		if slices.ContainsFunc(t.op.Claims, func(c wire.Claim) bool { return c.Mode == lock.Exclusive }) {
+		if t.op.Verb == wire.Open || slices.ContainsFunc(t.op.Claims, func(c wire.Claim) bool { return c.Mode == lock.Exclusive }) {
 			c = writes
 		} else if len(t.op.Claims) > 0 || t.op.Verb == wire.Peek || t.op.Verb == wire.IsOpen {
 			c = reads

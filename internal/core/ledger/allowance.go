@@ -256,9 +256,12 @@ func (s *session) owe(m remembered, sign int) {
 	}
 }
 
-// debtPool is split between the higher shards.
+// debtPool is split between the shards whose pins this one can decide.
 func (l *Ledger) debtPool() (pool, parts int) {
-	return min(l.pool(forCommits), maxCommits), max(len(l.file.Shards)-1-int(l.shard), 1)
+	if parts = len(l.file.Shards) - 1; !l.has(wire.Posts) {
+		parts -= int(l.shard)
+	}
+	return min(l.pool(forCommits), maxCommits), max(parts, 1)
 }
 
 // nameWear is what a new chain adds to the wear, so that the idle names fit their pool.

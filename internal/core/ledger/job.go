@@ -26,7 +26,7 @@ const (
 
 // waitingJob is the rest of a request that is a job.
 type waitingJob struct {
-	apply []byte // an encoded wire.Plan and then any deadline, so that it keeps no batch alive; empty for a Get
+	apply []byte // an encoded wire.Plan, any deadline, and after that any post, so that it keeps no batch alive; empty for a Get
 }
 
 // read decodes an Apply.
@@ -34,6 +34,11 @@ func (j *waitingJob) read(plan *wire.Plan) (deadline int64, ok bool) {
 	c := codec.Reader(j.apply)
 	if plan.Code(&c); len(c.Rest()) > 0 {
 		codec.U64(&c, &deadline)
+	}
+	if plan.Post = nil; len(c.Rest()) > 0 {
+		plan.Post = new(wire.Post)
+		plan.Post.Code(&c)
+		c.Require(int(plan.Post.Stop) <= len(plan.Changes)+1, "a stop beyond the plan")
 	}
 	return deadline, c.Err() == nil && len(c.Rest()) == 0
 }
@@ -101,8 +106,11 @@ func (l *Ledger) startJob(s *session, op *wire.Op, hashes []hashed) wire.Answer 
 			plan.Cited = uint64(l.work.index)
 		}
 		waiting.apply = codec.Append(make([]byte, 0, 32*len(op.Claims)), &plan)
-		if op.Deadline != 0 {
+		if op.Deadline != 0 || plan.Post != nil {
 			waiting.apply = binary.BigEndian.AppendUint64(waiting.apply, uint64(op.Deadline))
+		}
+		if plan.Post != nil {
+			waiting.apply = codec.Append(waiting.apply, plan.Post)
 		}
 	}
 	req := l.open(s, op, hashes, waiting)
@@ -204,11 +212,12 @@ func (l *Ledger) pass(s *session, op *wire.Op, hashes []hashed) wire.Answer {
 	var writes []wire.Write
 	if op.Verb == wire.Apply {
 		state := func(i int) job.State { return l.peek(op.Claims[i].Name, hashes[i]) }
-		l.result.Run(op.Plan, state)
-		if writes = l.result.Writes; l.writesTooMuch() {
-			return wire.TooLarge
-		} else if l.fullFor(s) && job.Grows(writes, state) {
+		if refusal := l.runPlan(s, op.Plan, state); refusal != 0 {
+			return refusal
+		} else if writes = l.result.Writes; l.fullFor(s) && job.Grows(writes, state) {
 			return wire.Full
+		} else if refusal := l.post(s, op.Plan); refusal != 0 {
+			return refusal
 		}
 	}
 	for i, wanted := range op.Claims {
@@ -272,15 +281,16 @@ func (l *Ledger) runJob(req *request) {
 		l.answer(req.session, req.op, wire.Late)
 		l.close(req, released, nil)
 	default:
-		l.result.Run(&w.plan, func(i int) job.State { return l.stateOf(l.record(&req.claims[i])) })
-		switch {
-		case l.writesTooMuch():
-			l.answer(req.session, req.op, wire.TooLarge)
+		refusal := l.runPlan(req.session, &w.plan, func(i int) job.State { return l.stateOf(l.record(&req.claims[i])) })
+		if refusal == 0 && l.overfills(req, l.result.Writes) {
+			refusal = wire.Full
+		} else if refusal == 0 {
+			refusal = l.post(req.session, &w.plan)
+		}
+		if refusal != 0 {
+			l.answer(req.session, req.op, refusal)
 			l.close(req, released, nil)
-		case l.overfills(req, l.result.Writes):
-			l.answer(req.session, req.op, wire.Full)
-			l.close(req, released, nil)
-		default:
+		} else {
 			l.close(req, committed, l.result.Writes)
 		}
 	}

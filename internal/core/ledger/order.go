@@ -76,7 +76,9 @@ func (l *Ledger) takesGeneral() bool {
 func (l *Ledger) mayTakeExpress() bool { return l.General&1 == 0 }
 
 // asks reports whether an operation is a new request, whose number must rise.
-func asks(op *wire.Op) bool { return len(op.Claims) > 0 && op.Verb != wire.Look }
+func asks(op *wire.Op) bool {
+	return len(op.Claims) > 0 && op.Verb != wire.Look || op.Verb == wire.Open
+}
 
 // enterFrame must come before a frame's first operation that runs in order.
 func (l *Ledger) enterFrame(f *framed) {

@@ -119,7 +119,7 @@ func (l *Ledger) restate() {
 			l.onUndo(func() { l.crossed[s] = true })
 			continue
 		}
-		for home := range l.shard {
+		for home := range uint16(len(l.file.Shards)) {
 			if s.orphans > 0 && bytes[home] < parcelBytes {
 				for _, req := range l.toRestate(s, home) {
 					add(l.orphan(req))

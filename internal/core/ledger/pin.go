@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"maps"
+	"slices"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -16,6 +17,7 @@ import (
 type crossing struct {
 	home     wire.Ref
 	hasHome  bool
+	lent     bool // see tellLenders
 	orphan   bool
 	barred   *wire.Ref // a pin that it cannot commit with; see bars.go
 	aborted  bool      // it cannot commit with any
@@ -61,7 +63,7 @@ func (l *Ledger) orphan(req *request) wire.Fact {
 
 // pin is acquire for a request that names its home.
 func (l *Ledger) pin(s *session, op *wire.Op, hashes []hashed) wire.Answer {
-	if op.Across.Home.Shard >= l.shard {
+	if !l.mayBeHome(op.Across.Home.Shard) {
 		return wire.Nonsense
 	}
 	if l.has(wire.OrphansNameSigner) && s.oneSigner() && !s.showsSigner() {
@@ -70,7 +72,7 @@ func (l *Ledger) pin(s *session, op *wire.Op, hashes []hashed) wire.Answer {
 	answer := l.acquire(s, op, hashes)
 	if answer == 0 {
 		req := s.requests.Get(op.Number)
-		req.cross = &crossing{home: op.Across.Home, hasHome: true, warned: l.fullFor(s), frozen: l.freeze.state != cluster.Thawed}
+		req.cross = &crossing{home: op.Across.Home, hasHome: true, lent: op.Across.Lent, warned: l.fullFor(s), frozen: l.freeze.state != cluster.Thawed}
 		l.notePinned(req)
 	}
 	return answer
@@ -84,7 +86,7 @@ func (l *Ledger) decide(s *session, op *wire.Op) wire.Answer {
 		return wire.NotOpen
 	case req.pinned():
 		return l.abandon(s, op.Number)
-	case !l.higher(legs):
+	case !l.mayBeLegs(legs):
 		return wire.Nonsense
 	case !l.may(s, cluster.Worker):
 		return wire.Denied
@@ -104,14 +106,22 @@ func (l *Ledger) decide(s *session, op *wire.Op) wire.Answer {
 		return wire.Overloaded
 	}
 	l.remember(s, op.Number, l.uptime.total, legs)
-	l.noteLegs(req, op)
+	l.noteLegs(req, legs, op.Writes)
 	l.close(req, committed, op.Writes)
 	return 0
 }
 
-// higher reports whether every leg is on a higher shard that exists.
-func (l *Ledger) higher(legs wire.Legs) bool {
-	return legs[0].Pin.Shard > l.shard && int(legs[len(legs)-1].Pin.Shard) < len(l.file.Shards)
+// mayBeHome reports whether a shard can decide this one's pins.
+func (l *Ledger) mayBeHome(shard uint16) bool {
+	return shard < l.shard || shard > l.shard && int(shard) < len(l.file.Shards) && l.has(wire.Posts)
+}
+
+// mayBeLegs reports whether this shard can decide each leg's pin.
+func (l *Ledger) mayBeLegs(legs wire.Legs) bool {
+	return !slices.ContainsFunc(legs, func(leg wire.Leg) bool {
+		shard := leg.Pin.Shard
+		return shard == l.shard || int(shard) >= len(l.file.Shards) || shard < l.shard && !l.has(wire.Posts)
+	})
 }
 
 // remember replaces the legs kept for a commit; none drops it.

@@ -15,7 +15,7 @@ import (
 // A worker asks again within a second. A place lasts this long, and so does the patience with a shard that frees no room.
 const placeKept = int64(5 * time.Second)
 
-// linePlace is the place of a request. If its debt is for a lower shard, it is a pin's reservation, and otherwise a commit's leg.
+// linePlace is the place of a request. If that is a pin, its debt is a reservation, and otherwise a commit's leg.
 type linePlace struct {
 	request wire.Ref
 	debt
@@ -40,7 +40,7 @@ func (req *request) olderThan(other *request) bool {
 // takesRoom reports whether a request may have all that it asks for. Otherwise it gets a place wherever it lacks room.
 // One that waits for a shard which frees none gets no other, so that a shard which is down holds up no transfer that does not need it.
 func (l *Ledger) takesRoom(req *request, asked []debt) bool {
-	lacking := slices.DeleteFunc(asked, func(d debt) bool { return l.hasRoom(req.session, d) && !l.jumps(req, d) })
+	lacking := slices.DeleteFunc(asked, func(d debt) bool { return l.hasRoom(req, d) && !l.jumps(req, d) })
 	if !l.has(wire.RefusedTransfersKeepPlace) || len(lacking)+len(l.places) == 0 {
 		return len(lacking) == 0
 	}
@@ -48,13 +48,13 @@ func (l *Ledger) takesRoom(req *request, asked []debt) bool {
 		return l.waiter(p) == nil || l.waiter(p) == req && !slices.Contains(lacking, p.debt)
 	})
 	if n := slices.IndexFunc(lacking, func(d debt) bool {
-		p := l.placeOf(req.session, d.shard)
+		p := l.placeOf(req, d.shard)
 		return p != nil && l.age-p.since > placeKept
 	}); n >= 0 {
 		lacking = lacking[n : n+1]
 	}
 	for _, d := range lacking {
-		if p := l.placeOf(req.session, d.shard); p == nil {
+		if p := l.placeOf(req, d.shard); p == nil {
 			l.places = append(l.places, linePlace{l.ref(req), d, l.age, l.age})
 		} else if !l.waiter(*p).olderThan(req) {
 			*p = linePlace{l.ref(req), d, p.since, l.age}
@@ -71,9 +71,10 @@ func (l *Ledger) waiter(p linePlace) *request {
 	return l.request(p.request)
 }
 
-func (l *Ledger) placeOf(s *session, shard uint16) *linePlace {
+// placeOf returns the place that a request's key has for its kind of debt to a shard, or nil.
+func (l *Ledger) placeOf(req *request, shard uint16) *linePlace {
 	for i, p := range l.places {
-		if p.shard == shard && l.waiter(p).session.key == s.key {
+		if first := l.waiter(p); p.shard == shard && first.hasHome() == req.hasHome() && first.session.key == req.session.key {
 			return &l.places[i]
 		}
 	}
@@ -85,31 +86,33 @@ func (l *Ledger) jumps(req *request, d debt) bool {
 	if len(l.places) == 0 {
 		return false
 	}
-	all, own := l.taken(req.session, d.shard)
+	all, own := l.taken(req, d.shard)
 	return slices.ContainsFunc(l.places, func(p linePlace) bool {
 		first := l.waiter(p)
-		if p.shard != d.shard || first == nil || !first.olderThan(req) {
+		if p.shard != d.shard || first == nil || first.hasHome() != req.hasHome() || !first.olderThan(req) {
 			return false
 		}
-		if _, its := l.taken(first.session, d.shard); *its > *own || first.session.taken[d.shard] > req.session.taken[d.shard] {
+		if _, its := l.taken(first, d.shard); *its > *own || first.session.taken[d.shard] > req.session.taken[d.shard] {
 			return false
 		}
 		*all, *own = *all+d.bytes, *own+d.bytes
 		defer func() { *all, *own = *all-d.bytes, *own-d.bytes }()
-		return !l.hasRoom(first.session, p.debt)
+		return !l.hasRoom(first, p.debt)
 	})
 }
 
-// taken is what all keys, and a session's, have for a shard.
-func (l *Ledger) taken(s *session, shard uint16) (all, own *int) {
-	if shard < l.shard {
+// taken is what all keys, and a request's, have for a shard in its kind of debt.
+func (l *Ledger) taken(req *request, shard uint16) (all, own *int) {
+	s := req.session
+	if req.hasHome() {
 		return &l.reserves[shard], &s.quota.reserves[shard]
 	}
 	return &l.debts[shard], &s.quota.debts[shard]
 }
 
-func (l *Ledger) hasRoom(s *session, d debt) bool {
-	if d.shard < l.shard {
+func (l *Ledger) hasRoom(req *request, d debt) bool {
+	s := req.session
+	if req.hasHome() {
 		return l.mayReserve(s, d.shard, d.bytes)
 	}
 	pool, parts := l.debtPool()

@@ -11,7 +11,17 @@ import (
 
 func (x *crossing) code(c *codec.Coder) {
 	x.home.Code(c)
-	c.Bool(&x.hasHome)
+	const none, kept, lent = 0, 1, 2
+	pin := uint8(none)
+	if x.lent {
+		pin = lent
+	} else if x.hasHome {
+		pin = kept
+	}
+	if codec.U8(c, &pin); c.Reading() {
+		x.hasHome, x.lent = pin != none, pin == lent
+		c.Require(pin <= lent, "unknown kind of pin")
+	}
 	c.Bool(&x.orphan)
 	c.Bool(&x.aborted)
 	codec.U32(c, &x.reserved)
@@ -19,11 +29,11 @@ func (x *crossing) code(c *codec.Coder) {
 
 func (it *item) codeCrossing(c *codec.Coder, req *request) {
 	codec.Optional(c, &req.cross, (*crossing).code)
-	c.Require(!req.hasHome() || req.cross.home.Shard < it.l.shard, "a home that is not a lower shard")
+	c.Require(!req.hasHome() || it.l.mayBeHome(req.cross.home.Shard), "a home in a shard that cannot be one")
 	if c.Require(req.hasHome() || !req.isOrphan(), "an orphan without a home"); c.Reading() && req.isOrphan() {
 		req.session.orphans++
 	}
-	if c.Require(req.hasHome() || req.reserved() == 0, "a reservation without a home"); c.Reading() && c.Err() == nil && req.hasHome() {
+	if c.Require(req.reserved() == 0 || req.hasHome() && req.cross.home.Shard < it.l.shard, "a reservation without a lower home"); c.Reading() && c.Err() == nil && req.reserved() > 0 {
 		req.session.reserved += req.reserved()
 		it.l.reserveForHome(req, req.reserved())
 	}
@@ -46,7 +56,7 @@ func (it *item) codeRemembered(c *codec.Coder) {
 		return
 	}
 	var legs wire.Legs
-	if c.Require(codec.Decode(m.legs, &legs) == nil && it.l.higher(legs), "bad legs"); c.Err() == nil {
+	if c.Require(codec.Decode(m.legs, &legs) == nil && it.l.mayBeLegs(legs), "bad legs"); c.Err() == nil {
 		it.session.keep(it.op, remembered{m.at, bytes.Clone(m.legs), debtsOf(legs)})
 	}
 }

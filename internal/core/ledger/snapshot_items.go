@@ -259,7 +259,7 @@ func (it *item) codeSession(c *codec.Coder) {
 		if c.Reading() {
 			c.Require(s.requests.Get((*req).op) == nil, "request repeated")
 			s.requests.firm.Put((*req).op, *req)
-			s.countTickets(len((*req).claims), 1)
+			s.countTickets((*req).weight(), 1)
 		}
 	})
 }

@@ -20,6 +20,8 @@ type Leg interface {
 	Numbered()
 	// Waits says that the request is not to be granted at once: it is in a queue, must be sent again, or its answer is overdue.
 	Waits()
+	// Wanted says that another request waits behind a pin. Only one that is lent is sure to hear.
+	Wanted()
 	// Recall takes the grant back, unless the caller has been given it. Granted
 	// is then called again once the lease is sure.
 	Recall() bool

@@ -16,6 +16,8 @@ import (
 // verb is what the nth leg asks for, if the request's own verb is the given one.
 func (r *Request) verb(n int, verb wire.Verb) wire.Verb {
 	switch {
+	case n == 0 && r.post != nil:
+		return wire.Open
 	case verb == wire.Get && (n < len(r.legs)-1 || r.trail != nil):
 		return wire.Hold
 	case n > 0 && r.pins:
@@ -29,6 +31,9 @@ func (r *Request) ask(n int, verb wire.Verb) bool {
 	l := r.legs[n]
 	if l.request.Op.Verb = r.verb(n, verb); n > 0 {
 		l.request.Op.Rest, l.rounds.Began = r.homed, r.began
+	}
+	if r.lends(l) {
+		l.request.Op.Rest = r.lent
 	}
 	if !l.do(l.submit) {
 		r.release(session.ErrClosed)
@@ -51,6 +56,9 @@ func (r *Request) nameHome(home wire.Ref) {
 	if r.home.Home = home; r.pins {
 		r.homed = &wire.Op{Across: &wire.Across{Home: home}}
 	}
+	if r.post != nil {
+		r.lent = &wire.Op{Across: &wire.Across{Home: home, Lent: true}}
+	}
 }
 
 // Numbered implements session.Leg.
@@ -66,8 +74,12 @@ func (l *leg) Numbered() {
 	}
 	r.inOrder = true
 	r.nameHome(s.Ref(&l.request))
-	for n := 1; n < len(r.legs) && r.ask(n, wire.Try); n++ {
-		r.legs[n].tried = true
+	verb := wire.Try
+	if r.post != nil {
+		verb = wire.Acquire // its home holds nothing, so the first pin may wait
+	}
+	for n := 1; n < len(r.legs) && r.ask(n, verb); n++ {
+		r.legs[n].tried, verb = true, wire.Try
 	}
 }
 
@@ -76,7 +88,7 @@ func (l *leg) Waits() {
 	r := l.whole
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.phase == acquiring && !l.givenBack {
+	if l.waited = true; r.phase == acquiring && !l.givenBack {
 		r.giveBack(l.n + 1)
 	}
 }
@@ -100,7 +112,7 @@ func (r *Request) giveBack(n int) {
 func (l *leg) replace() {
 	next := new(leg)
 	next.init(l.whole, l.n, l.shard, l.request.Op.Claims)
-	l.givenBack, l.whole.legs[l.n] = true, next
+	l.givenBack, next.waited, l.whole.legs[l.n] = true, l.waited, next
 }
 
 // Granted implements session.Watcher.
@@ -161,6 +173,7 @@ func (l *leg) endedEarly(err error) {
 	case err == nil && l.reads():
 		l.granted()
 	case l.triedInVain(err):
+		l.waited = true
 		r.giveBack(l.n)
 		r.advance(l.session().Now())
 	case errors.Is(err, session.ErrFrozen) && l.n > 0 && !l.tried && !r.pins && r.asks != wire.Try && l.request.Op.Verb != wire.HoldOn:

@@ -4,7 +4,7 @@
 // The lowest shard is the home, and the locks on the others are pins, which outlast any
 // lease. One commit at home holds all the writes and decides the transfer. The caller hears then,
 // and the pins are written afterwards. If the worker stops at any step, the witnesses
-// finish the job. The rules are those of models/commit.
+// finish the job. The rules are those of models/commit. An Apply that names a busy record has another home: see post.go.
 package span
 
 import (
@@ -35,6 +35,7 @@ const (
 	acquiring phase = iota
 	held
 	reserving // the caller has asked to commit, and a pin needs room first
+	posting   // the home has been asked to run its share of the job
 	deciding  // the home has been asked to commit
 	closing   // every leg has been told how to end
 )
@@ -43,7 +44,7 @@ const (
 type Request struct {
 	sessions     Sessions
 	watcher      session.Watcher
-	legs         []*leg  // ascending by shard
+	legs         []*leg  // the home, and then ascending by shard
 	places       []place // of each claim
 	pins         bool    // false if the request only reads
 	applies      bool
@@ -51,6 +52,7 @@ type Request struct {
 	askBy, runBy time.Duration // the Deadline and RunBy of its locks
 	ids          *session.IDs
 	trail        *session.Trail
+	post         *post // nil unless the home takes its locks last
 
 	mu        sync.Mutex
 	phase     phase
@@ -59,6 +61,7 @@ type Request struct {
 	deadline  time.Duration // of the Commit or Release
 	home      wire.Across
 	homed     *wire.Op      // what a pin says of its home
+	lent      *wire.Op      // likewise, if it is lent
 	reached   int           // all legs below this one have been granted
 	inOrder   bool          // no more legs are to be tried
 	over      chan struct{} // see Over
@@ -68,6 +71,7 @@ type Request struct {
 	withdrawn bool // likewise
 	failed    bool // likewise
 	committed bool
+	answered  bool // its post has run, and there is nothing to commit
 	granted   bool // the watcher has heard
 	lost      bool // likewise
 	ended     bool // likewise
@@ -88,6 +92,8 @@ type leg struct {
 	tried             bool // it was asked for beside the home, and not to wait
 	givenBack         bool // it was tried or refused, and is no part of the request any more
 	saved             bool // it has ended as the worker asked
+	waited            bool // it was not granted at once
+	wanted            bool // see session.Leg
 }
 
 type place struct{ shard, leg, claim uint16 }
@@ -96,17 +102,32 @@ type place struct{ shard, leg, claim uint16 }
 // is granted once that one has been read. With a Trail it holds that one too, since only commits prove how long each was held. The watcher is called as a session's is,
 // one call at a time but in any session's turn, and must not call the request.
 func Submit(sessions Sessions, file *cluster.File, whole *session.Request) *Request {
+	return split(sessions, file.ShardOf, whole, nil).start()
+}
+
+func (r *Request) start() *Request {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.ask(0, r.asks)
+	return r
+}
+
+// split makes the legs. Without a home, that is the lowest shard.
+func split(sessions Sessions, shardOf func([]byte) uint16, whole *session.Request, home *uint16) *Request {
 	op := &whole.Op
 	r := &Request{sessions: sessions, watcher: whole.Watcher, trail: whole.Trail, places: make([]place, len(op.Claims))}
 	r.asks, r.applies, r.askBy, r.runBy, r.ids = op.Verb, op.Applies, whole.Deadline, whole.RunBy, whole.IDs
 	shards := make([]uint16, 0, 8)
 	for i, claim := range op.Claims {
-		r.places[i].shard = file.ShardOf(claim.Name)
+		r.places[i].shard = shardOf(claim.Name)
 		shards = append(shards, r.places[i].shard)
 		r.pins = r.pins || claim.Mode == lock.Exclusive
 	}
 	slices.Sort(shards)
-	shards = slices.Compact(shards)
+	if shards = slices.Compact(shards); home != nil {
+		n := slices.Index(shards, *home)
+		shards = slices.Insert(slices.Delete(shards, n, n+1), 0, *home)
+	}
 	legs := make([]leg, len(shards))
 	r.legs = make([]*leg, len(shards))
 	claims, records := make([]wire.Claim, 0, len(op.Claims)), make([]session.Record, len(op.Claims))
@@ -120,15 +141,12 @@ func Submit(sessions Sessions, file *cluster.File, whole *session.Request) *Requ
 		}
 		r.legs[n] = &legs[n]
 		legs[n].init(r, n, shard, claims[first:])
-		legs[n].request.Records = records[first:first]
+		legs[n].request.Records = records[first:first:len(claims)]
 	}
 	legs[0].rounds.Opening = wire.Leading
 	if r.call = (call{open: true, kind: wire.CallRead, rounds: make([]session.Interval, 0, 2*len(shards))}); r.pins {
 		r.call.kind = wire.CallWrite
 	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.ask(0, r.asks)
 	return r
 }
 
@@ -165,6 +183,8 @@ func (l *leg) Lost() {
 	}
 	if r.lose(); r.phase == acquiring || r.phase == reserving {
 		r.release(session.ErrLost)
+	} else if r.phase == posting {
+		r.post.withdraw()
 	}
 }
 
@@ -215,20 +235,24 @@ func (l *leg) Ended(err error) {
 		r.close(0, cmp.Or(err, session.ErrLost), func(l *leg) { l.session().ReleaseAt(&l.request, promised) })
 	case acquiring:
 		l.endedEarly(err)
+	case posting:
+		if l.n > 0 || err != nil { // the post's own end says whether it has committed
+			r.post.withdraw()
+		}
 	case deciding:
 		if l.n == 0 {
 			r.decided(err)
 		}
 	case closing:
 		// Once the home has committed, a pin's trouble only means that the witnesses will write it.
-		if !r.committed && !l.triedInVain(err) {
+		if !r.committed && !r.answered && !l.triedInVain(err) {
 			r.result = cmp.Or(r.result, err)
 		}
 		r.settle()
 	}
 }
 
-// Release gives up the locks, granted or not. It does nothing after Commit or Release.
+// Release gives up the locks, granted or not. It does nothing after Commit or Release. After Post it withdraws a job that has yet to run.
 func (r *Request) Release(deadline time.Duration) { r.leave(deadline, nil) }
 
 // Dismiss is Release for a caller who has had its answer elsewhere.
@@ -243,6 +267,9 @@ func (r *Request) leave(deadline time.Duration, result error) {
 			r.beginEnd()
 		}
 		r.release(result)
+	} else if r.phase == posting {
+		r.call.left = true
+		r.post.withdraw()
 	}
 }
 
@@ -265,14 +292,17 @@ func (r *Request) Withdraw(cause error) bool {
 // Home is the shard whose commit decides the request.
 func (r *Request) Home() uint16 { return r.legs[0].shard }
 
-// Deciding returns the home's request while its commit is unanswered, or else nil.
+// Deciding returns the home's request while its commit or post is unanswered, or else nil.
 func (r *Request) Deciding() *session.Request {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.phase != deciding {
-		return nil
+	switch r.phase {
+	case posting:
+		return &r.post.request
+	case deciding:
+		return &r.legs[0].request
 	}
-	return &r.legs[0].request
+	return nil
 }
 
 // release is for when it is certain that the home has not committed, and never will.
@@ -316,11 +346,16 @@ func (r *Request) Commit(writes []wire.Write, deadline time.Duration) {
 	}
 }
 
-func (r *Request) prepare(writes []wire.Write) {
+// share gives each leg its writes.
+func (r *Request) share(writes []wire.Write) {
 	for _, w := range writes {
 		p := r.places[w.Claim]
 		r.legs[p.leg].writes = append(r.legs[p.leg].writes, wire.Write{Claim: p.claim, Delete: w.Delete, Value: w.Value})
 	}
+}
+
+func (r *Request) prepare(writes []wire.Write) {
+	r.share(writes)
 	r.phase = reserving
 	r.reserveFrom(1)
 }
@@ -433,14 +468,18 @@ func (r *Request) decided(err error) {
 	case errors.Is(err, session.ErrUnknownOutcome):
 		r.close(1, err, func(l *leg) { l.session().Orphan(&l.request) })
 	default:
-		// A batch that has since been dropped may have had the commit.
-		r.close(0, err, func(l *leg) {
-			if l.n > 0 {
-				l.citeHome()
-			}
-			l.session().Release(&l.request)
-		})
+		r.undecided(err)
 	}
+}
+
+// undecided is release for a home that has been asked to commit. A batch that has since been dropped may have had the commit.
+func (r *Request) undecided(result error) {
+	r.close(0, result, func(l *leg) {
+		if l.n > 0 {
+			l.citeHome()
+		}
+		l.session().Release(&l.request)
+	})
 }
 
 // citeHome runs in a pin's turn, once the home has ended.
@@ -453,7 +492,7 @@ func (l *leg) citeHome() {
 // Any other end waits until every lock is given back, so that anybody's next Try finds them free. Only a failure is reported sooner.
 func (r *Request) settle() {
 	over := r.isOver()
-	if over || r.committed {
+	if over || r.committed || r.answered {
 		r.endCall()
 	}
 	if home := r.legs[0]; over && r.committed {
@@ -469,7 +508,7 @@ func (r *Request) settle() {
 		close(r.over)
 		r.over = nil
 	}
-	if !r.ended && (over || r.committed || r.result != nil && !errors.Is(r.result, session.ErrBusy)) {
+	if !r.ended && (over || r.committed || r.answered || r.result != nil && !errors.Is(r.result, session.ErrBusy)) {
 		r.ended = true
 		r.watcher.Ended(r.result)
 	}
@@ -506,14 +545,19 @@ func (r *Request) Committed() bool {
 
 // Record returns what the ith claim was granted. Its Ack may be read once Saved.
 func (r *Request) Record(i int) *session.Record {
-	return &r.legs[r.places[i].leg].request.Records[r.places[i].claim]
+	at := r.places[i]
+	if at.leg == 0 && r.post != nil {
+		return &r.post.request.Records[at.claim]
+	}
+	return &r.legs[at.leg].request.Records[at.claim]
 }
 
 // Saved reports whether the ith claim's shard has certified its end.
 func (r *Request) Saved(i int) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.legs[r.places[i].leg].saved
+	n := r.places[i].leg
+	return r.legs[n].saved || n == 0 && r.post != nil && r.committed
 }
 
 // TrustedUntil is when the first of a granted request's leases runs out, unless it is renewed.

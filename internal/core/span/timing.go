@@ -127,7 +127,7 @@ func Conclude(attempts []*Request) {
 			r.report(wire.Call{Kind: wire.CallRepeated})
 		} else {
 			r.call.add(earlier...)
-			if r.call.concluded = true; r.committed || r.isOver() {
+			if r.call.concluded = true; r.committed || r.answered || r.isOver() {
 				r.endCall()
 			}
 		}

@@ -92,7 +92,7 @@ func (r *run) startAcross() {
 				r.counts[[...]string{"orphan", "committed", "aborted", "finished", "orphan"}[m.Parcel.Facts[0].Kind-wire.IsOrphan]+" carried"]++
 			}
 		case *wire.Frame:
-			if has(m, wire.Decide) {
+			if has(m, wire.Decide) || r.posts() && has(m, wire.Apply) {
 				r.noteMoment()
 			}
 		}
@@ -114,6 +114,9 @@ func has(f *wire.Frame, verb wire.Verb) bool {
 func (r *run) atStep(strike func(*Client, uint16)) {
 	var tap *Rule
 	verb := pick(r, wire.Pin, wire.TryPin, wire.TryPin, wire.Decide, wire.Decide, wire.Decide, wire.Cite, wire.Forget)
+	if r.posts() {
+		verb = pick(r, verb, wire.Open, wire.Apply, wire.Apply)
+	}
 	tap = r.Tap(func(p *Packet) {
 		if f, ok := p.Message.(*wire.Frame); !ok || !has(f, verb) {
 			return

@@ -33,6 +33,10 @@ func Once(id string) Change { return Change{wire.OncePrefix + id, wire.Change{Ac
 
 // Apply changes records of one shard, given in the order of their names. Once it has ended without an error, Request.Job has the verdict.
 func (c *Client) Apply(changes ...Change) *Call {
+	return c.submit(c.w.File.ShardOf([]byte(changes[0].Name)), c.newApply(changes))
+}
+
+func (c *Client) newApply(changes []Change) session.Request {
 	op, job := session.Op{Verb: wire.Apply}, new(session.Job)
 	for _, k := range changes {
 		op.Claims, job.Plan.Changes = append(op.Claims, Exclusive(k.Name)), append(job.Plan.Changes, k.Change)
@@ -41,7 +45,7 @@ func (c *Client) Apply(changes ...Change) *Call {
 	if ids != nil {
 		job.Plan.Memo = ids.Job
 	}
-	return c.submit(c.w.File.ShardOf(op.Claims[0].Name), session.Request{Op: op, Job: job, IDs: ids, RunBy: c.Now() + wire.JobWindow})
+	return session.Request{Op: op, Job: job, IDs: ids, RunBy: c.Now() + wire.JobWindow}
 }
 
 // idsAmong returns the Once ids of a call, or nil if it has none.

@@ -34,6 +34,8 @@ type job struct {
 	*Call
 	writes []wire.Write
 	then   func()
+	// For a job that is to post: whether its worker has given it up, and whether it had asked for the post before that.
+	left, posted bool
 }
 
 // Names sort as their numbers do.
@@ -85,6 +87,9 @@ func (r *run) addClient() {
 	}
 	for range (workers + 1) / 2 {
 		r.workInOneRound(c)
+	}
+	for i := 0; r.posts() && i <= workers; i++ {
+		r.workPosts(c)
 	}
 	for i := 0; r.commitsEarly() && i <= workers; i++ {
 		r.workEarly(c)

@@ -34,9 +34,9 @@ func (r *run) workInOneRound(c *Client) {
 		case n < 7:
 			r.flicker(c, again)
 		case n < 10:
-			r.apply(c, r.someTransfer(), 0, again)
+			r.apply(c, r.someTransfer(false), 0, again)
 		default:
-			r.applyTwice(c, again)
+			r.applyTwice(c, r.someTransfer(false), r.apply, again)
 		}
 	})
 }
@@ -57,8 +57,8 @@ func (r *run) someSums(n int, across bool) []history.Lock {
 }
 
 // someTransfer has one sum pay each of the others, often more than it may.
-func (r *run) someTransfer() []history.Lock {
-	locks := r.someSums(pick(r, 2, 2, 3), false)
+func (r *run) someTransfer(across bool) []history.Lock {
+	locks := r.someSums(pick(r, 2, 2, 3), across)
 	payer := pick(r, &locks[0], &locks[len(locks)-1])
 	for i := range locks {
 		l, amount := &locks[i], 1+r.rng.Int64N(-history.Floor)
@@ -70,12 +70,12 @@ func (r *run) someTransfer() []history.Lock {
 }
 
 // applyTwice sends a transfer twice under one id, the second time within the retention.
-func (r *run) applyTwice(c *Client, then func()) {
-	locks, id, first := r.someTransfer(), uint64(len(r.load.jobs)+1), r.now
-	r.apply(c, slices.Clone(locks), id, then)
+func (r *run) applyTwice(c *Client, locks []history.Lock, apply func(*Client, []history.Lock, uint64, func()), then func()) {
+	id, first := uint64(len(r.load.jobs)+1), r.now
+	apply(c, slices.Clone(locks), id, then)
 	r.After(r.between(time.Millisecond/4, time.Second), func() {
 		if !r.load.stopped && r.now-first < r.File.Retention {
-			r.apply(pick(r, r.load.clients...), locks, id, func() {})
+			apply(pick(r, r.load.clients...), locks, id, func() {})
 		}
 	})
 }
@@ -99,12 +99,7 @@ func (r *run) get(c *Client, locks []history.Lock, then func()) *job {
 	return j
 }
 
-func (r *run) apply(c *Client, locks []history.Lock, id uint64, then func()) {
-	var changes []Change
-	if id != 0 {
-		changes = append(changes, r.onceBeside(locks[0], id))
-	}
-	ids := len(changes)
+func addsOf(locks []history.Lock) (changes []Change) {
 	for _, l := range locks {
 		floor := int64(math.MinInt64)
 		if l.Floored {
@@ -112,34 +107,45 @@ func (r *run) apply(c *Client, locks []history.Lock, id uint64, then func()) {
 		}
 		changes = append(changes, Add(recordName(l.Record), history.SumOf(l.Amount, 1), floor))
 	}
-	j := r.inOneRound(c.Apply(changes...), locks, then)
-	j.Once, j.End = id, history.CommitUnknown // if the client dies
-	j.Changed = func() {
-		if !errors.Is(j.Err, session.ErrUnknownOutcome) {
-			j.End = history.CommitFailed
-		}
-		switch verdict := j.Request.Job.Verdict; {
-		case id != 0 && errors.Is(j.Err, session.ErrCondition):
-			j.Answer = history.StillUnmet
-		case id != 0 && errors.Is(j.Err, session.ErrAlreadyCommitted):
-			j.Answer = history.AlreadyCommitted
-		case j.Err != nil:
-		case verdict == rules.Done:
-			r.found(j, ids)
-			j.End = history.Committed
-		case verdict == rules.BelowFloor:
-			r.found(j, ids)
-			j.Answer = history.Unmet
-		case verdict == rules.Spent && errors.Is(session.Repeated(j.Request.Op.Claims[0], j.record(0), j.Request.Job.Plan.Memo), session.ErrCondition):
-			j.Answer = history.StillUnmet
-		case verdict == rules.Spent:
-			j.Answer = history.AlreadyCommitted
-		default:
-			r.Failf("%v has the verdict %d", &j.Job, verdict)
-		}
-		r.counts["apply: "+j.End.String()]++
-		r.endedInOneRound(j)
+	return changes
+}
+
+func (r *run) apply(c *Client, locks []history.Lock, id uint64, then func()) {
+	var ids []Change
+	if id != 0 {
+		ids = append(ids, r.onceBeside(locks[0], id))
 	}
+	j := r.inOneRound(c.Apply(append(ids, addsOf(locks)...)...), locks, then)
+	j.Once, j.End = id, history.CommitUnknown // if the client dies
+	j.Changed = func() { r.applied(j, len(ids), "apply") }
+}
+
+// applied enters the end of an Apply that has so many ids.
+func (r *run) applied(j *job, ids int, counted string) {
+	if !errors.Is(j.Err, session.ErrUnknownOutcome) {
+		j.End = history.CommitFailed
+	}
+	switch verdict := j.Request.Job.Verdict; {
+	case ids > 0 && errors.Is(j.Err, session.ErrCondition):
+		j.Answer = history.StillUnmet
+	case ids > 0 && errors.Is(j.Err, session.ErrAlreadyCommitted):
+		j.Answer = history.AlreadyCommitted
+	case j.Err != nil:
+	case verdict == rules.Done:
+		r.found(j, ids)
+		j.End = history.Committed
+	case verdict == rules.BelowFloor:
+		r.found(j, ids)
+		j.Answer = history.Unmet
+	case verdict == rules.Spent && errors.Is(session.Repeated(j.Request.Op.Claims[0], j.record(0), j.Request.Job.Plan.Memo), session.ErrCondition):
+		j.Answer = history.StillUnmet
+	case verdict == rules.Spent:
+		j.Answer = history.AlreadyCommitted
+	default:
+		r.Failf("%v has the verdict %d", &j.Job, verdict)
+	}
+	r.counts[counted+": "+j.End.String()]++
+	r.endedInOneRound(j)
 }
 
 // onceBeside spends an id whose name is in the shard of a record.

@@ -18,7 +18,7 @@ import (
 var (
 	seed  = flag.Uint64("seed", 0, "run only this seed, and print its log")
 	trace = flag.Bool("trace", false, "with -seed, print every message too")
-	first = flag.Uint64("first", 1, "the first seed to run. Add 500000000 for busy clients, 1000000000 for requests across shards, "+
+	first = flag.Uint64("first", 1, "the first seed to run. Add 500000000 for busy clients, 1000000000 for requests across shards, as much again for posts among them, "+
 		"250000000 for very low limits, 125000000 for shards that fill and empty, 3906250 for confined and expiring keys, 7812500 for early commits, 15625000 for a reader of the change feed, 62500000 for changes of the cluster file, and 31250000 for gateways")
 	seeds    = flag.Uint64("seeds", 0, "how many seeds to run")
 	perCore  = flag.Uint64("per-core", 2, "how many seeds to run for each core, without -seeds")
@@ -93,6 +93,9 @@ func TestRandomRuns(t *testing.T) {
 	reached(500, events...)
 	if *first%(2*sim.EarlySeeds) >= sim.EarlySeeds {
 		reached(20, "early commits", "stale commits")
+	}
+	if *first >= sim.AcrossSeeds+sim.PostSeeds {
+		reached(100, "post: committed", "post: commit unknown", "post: commit failed", "posts that gave way")
 	}
 	if *first%sim.BusySeeds >= sim.TightSeeds {
 		reached(20, "sessions refused", "sessions dropped or forgotten")

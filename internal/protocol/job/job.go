@@ -54,10 +54,11 @@ const (
 	BelowFloor
 	NotANumber
 	Overflow
+	Elsewhere // a post's condition has failed in another shard
 )
 
 // Refused reports whether a condition has failed. The job's Once ids remember that.
-func (v Verdict) Refused() bool { return v >= Missing && v <= BelowFloor }
+func (v Verdict) Refused() bool { return v >= Missing && v <= BelowFloor || v == Elsewhere }
 
 // Result is what a job gives.
 type Result struct {
@@ -71,7 +72,10 @@ type Result struct {
 // Run works out what a plan writes, reusing r's memory. It asks for each record's state once at most.
 func (r *Result) Run(p *wire.Plan, state func(claim int) State) {
 	changes := p.Changes
-	r.memo = p.Memo
+	if p.Post != nil && p.Post.Stop != 0 {
+		changes = changes[:p.Post.Stop-1]
+	}
+	r.memo, r.Verdict = p.Memo, Done
 	r.Writes, r.digits = slices.Grow(r.Writes[:0], len(changes)), r.digits[:0]
 	for r.Claim = range changes {
 		r.Verdict = r.change(&changes[r.Claim], state(r.Claim))
@@ -80,7 +84,15 @@ func (r *Result) Run(p *wire.Plan, state func(claim int) State) {
 			break
 		}
 	}
-	for i := 0; r.Verdict.Refused() && changes[i].Action == wire.Spend; i++ {
+	if p.Post != nil {
+		if p.Post.Stop != 0 && r.Verdict == Done {
+			r.Verdict, r.Writes = Elsewhere, r.Writes[:0]
+		}
+		if p.Post.LeavesIDs {
+			return
+		}
+	}
+	for i := 0; r.Verdict.Refused() && i < len(changes) && changes[i].Action == wire.Spend; i++ {
 		r.memo = p.Memo.Refused()
 		r.Writes = append(r.Writes, wire.Write{Claim: uint16(i), Value: r.memo[:]})
 	}

@@ -232,6 +232,11 @@ func frames() []piece {
 		badBatch("an altered frame with an apply in turn that has two ids", forged(inTurn(2)), evidence.ForgedFrame, ""),
 		badBatch("an altered frame with a peek before its request", forged(wire.Op{Verb: wire.Peek, Nonce: wire.Nonce{1}, Name: []byte("other")},
 			wire.Op{Verb: wire.IsOpen, Nonce: wire.Nonce{1}, Across: new(wire.Across)}, acquire(record)), evidence.ForgedFrame, record),
+		badBatch("an altered frame with a lent pin after an open", forged(wire.Op{Verb: wire.Open, Number: 1}, with(acquire(record), func(op *wire.Op) {
+			op.Verb, op.Across = wire.TryPin, &wire.Across{Lent: true}
+		})), evidence.ForgedFrame, record),
+		badBatch("an altered frame with a post", forged(post(2)), evidence.ForgedFrame, wire.OncePrefix+"id"),
+		badBatch("an altered frame with a post that stops before its id", forged(post(1)), evidence.ForgedFrame, ""),
 		badBatch("an altered frame with too many successors", forged(with(revocation, func(op *wire.Op) { op.Successors = make([]sig.PublicKey, 256) }), acquire(record)), evidence.ForgedFrame, ""),
 	}
 }
@@ -242,6 +247,12 @@ func inTurn(ids int) wire.Op {
 		op.Claims = append(op.Claims, wire.Claim{Mode: lock.Exclusive, Name: []byte(wire.OncePrefix + id)})
 		op.Plan.Changes = append(op.Plan.Changes, wire.Change{Action: wire.Spend})
 	}
+	return op
+}
+
+func post(stop uint16) wire.Op {
+	op := inTurn(1)
+	op.Plan = &wire.Plan{Changes: op.Plan.Changes, Post: &wire.Post{Stop: stop, Legs: wire.Legs{{Writes: []wire.Write{{Value: []byte("5")}}}}}}
 	return op
 }
 

@@ -9,7 +9,7 @@ import (
 )
 
 // This file holds the formats of requests that span shards. A transfer's home
-// is its request on its lowest shard. A pin is a granted request that names a
+// is its request on its lowest shard, unless it ends with a Post. A pin is a granted request that names a
 // home, and an orphan is a pin for which its session no longer answers.
 
 // Ref names a request anywhere in the cluster.
@@ -34,6 +34,7 @@ func (r Ref) Compare(o Ref) int {
 // Across is what an operation says about other shards.
 type Across struct {
 	Home  Ref    // Pin, TryPin
+	Lent  bool   // likewise; see Op.Lends
 	Legs  Legs   // Decide
 	Pin   Ref    // Reserve
 	Bytes uint32 // Reserve

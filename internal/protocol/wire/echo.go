@@ -50,12 +50,15 @@ type Tag [16]byte
 // AppendAsked appends what the operation's Tag is a hash of. That leaves out all that only its session can know.
 func (op *Op) AppendAsked(b []byte) []byte {
 	c, kind := codec.Writer(b), op.Verb.asks()
+	if op.Posts() { // its plan is only a share of the worker's, which checks it as any other shard's
+		kind = asksLocks
+	}
 	codec.U8(&c, &kind)
 	if c.Fixed(op.Nonce[:]); kind == asksCommit {
 		codeWrites(&c, &op.Writes)
 		return c.Rest()
 	} else if kind >= asksPeek {
-		op.codeArguments(&c, false)
+		op.codeArguments(&c, op.Verb)
 		return c.Rest()
 	}
 	op.codeClaims(&c, MaxRecords, 0)

@@ -13,6 +13,7 @@ type Plan struct {
 	Changes []Change // one for each claim
 	Memo    Memo     // for its Once ids, if it has any
 	Turn    Turn     // which its operation has, and its own encoding does not
+	Post    *Post    // likewise, and never with a Turn
 }
 
 // Action is what a change does to its record.
@@ -114,7 +115,7 @@ func (op *Op) readTransfer(b []byte, terms bool) (rest []byte, ok bool) {
 		}
 		op.Plan.Memo, rest = Memo(rest), rest[len(Memo{}):]
 	}
-	op.Verb, op.Plan.Cited, op.Plan.Changes, op.Plan.Turn = Apply, cited, changes, Turn{}
+	op.Verb, op.Plan.Cited, op.Plan.Changes, op.Plan.Turn, op.Plan.Post = Apply, cited, changes, Turn{}, nil
 	if terms {
 		c := codec.Reader(rest)
 		if op.codeTerms(&c); c.Err() != nil {
@@ -125,15 +126,19 @@ func (op *Op) readTransfer(b []byte, terms bool) (rest []byte, ok bool) {
 	return rest, true
 }
 
-func (op *Op) codePlan(c *codec.Coder, inTurn bool) {
+func (op *Op) codePlan(c *codec.Coder, form Verb) {
 	if op.Plan == nil {
 		op.Plan = new(Plan)
 	}
-	if op.Plan.Code(c); inTurn {
+	if op.Plan.Code(c); c.Reading() {
+		op.Plan.Turn, op.Plan.Post = Turn{}, nil
+	}
+	switch form {
+	case applyInTurn:
 		op.Plan.Turn.Code(c)
 		c.Require(IDs(op.Claims) == 1, "a job in turn has one Once id")
-	} else if c.Reading() {
-		op.Plan.Turn = Turn{}
+	case applyPost:
+		op.codePost(c)
 	}
 	c.Require(len(op.Plan.Changes) == len(op.Claims), "not one change for each claim")
 	for i := range min(len(op.Claims), len(op.Plan.Changes)) {

@@ -370,7 +370,7 @@ func classOf(op *wire.Op) (_ class, counts bool) {
 		return commits, true
 	case op.Verb == wire.Release:
 		return releases, true
-	case slices.ContainsFunc(op.Claims, func(c wire.Claim) bool { return c.Mode == lock.Exclusive }):
+	case op.Verb == wire.Open, slices.ContainsFunc(op.Claims, func(c wire.Claim) bool { return c.Mode == lock.Exclusive }):
 		return writes, op.Verb != wire.Look
 	}
 	return reads, op.Verb != wire.Look && len(op.Claims) > 0
@@ -380,7 +380,7 @@ func (m *meter) await(r *request) {
 	s := r.session
 	r.coordinator = m.terms.last()
 	r.open, r.lockWait.most, s.replies = 1, -1, append(s.replies, reply{r, s.part, m.batch.index, false})
-	if key := (lead{r.op, len(m.op.Claims) == 0}); r.role == wire.Leading && s.leads[key] == nil {
+	if key := (lead{r.op, len(m.op.Claims) == 0 && m.op.Verb != wire.Open}); r.role == wire.Leading && s.leads[key] == nil {
 		s.leads[key], r.open = r, r.open+1
 	}
 	if claims := m.op.Claims; len(claims) > 0 {

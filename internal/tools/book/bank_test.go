@@ -39,6 +39,7 @@ type bank struct {
 	workers []*lt.Client
 	sources []followtest.Source
 	op      uint64
+	home    int                  // which of a job's shards decides it, counted round from the lowest
 	posted  map[string][]posting // by record
 	jobs    map[string][]posting // by id
 }
@@ -100,7 +101,9 @@ func (b *bank) decide(id string, names ...string) (finish func()) {
 		claims[shard], values[shard] = append(claims[shard], name), append(values[shard], value)
 	}
 	shards := slices.Sorted(maps.Keys(claims))
-	home, commit := shards[0], lt.Commit(op, values[shards[0]]...)
+	home := shards[b.home%len(shards)]
+	shards = slices.Insert(slices.DeleteFunc(shards, func(n uint16) bool { return n == home }), 0, home)
+	commit := lt.Commit(op, values[home]...)
 	b.stamp(home, lt.Acquire(op, lock.Exclusive, claims[home]...))
 	var cites []wire.Op
 	if len(shards) > 1 {
@@ -146,6 +149,7 @@ func (b *bank) settle(rng *rand.Rand, jobs int) {
 		for _, n := range accounts {
 			names = append(names, fmt.Sprint("acct/", n))
 		}
+		b.home++
 		b.decide(fmt.Sprint("pay-", b.op+1), names...)()
 	}
 	b.idle()

@@ -126,8 +126,14 @@ func TestAMergeUnderAReaderOrBeforeACrashRepeatsNoLine(t *testing.T) {
 
 func TestAWriteIsDatedByItsDecisionHoweverLateItsShardSavesIt(t *testing.T) {
 	t.Parallel()
+	datedByItsDecision(t, 0, 2)
+	datedByItsDecision(t, 2, 0)
+}
+
+func datedByItsDecision(t *testing.T, home, pin uint16) {
 	b := newBank(t)
-	first, last := b.name("acct/", 0), b.name("acct/", 2)
+	b.home = int(home)
+	first, last := b.name("acct/", home), b.name("acct/", pin)
 	finish := b.decide(b.name(wire.OncePrefix, 1)[1:], first, last)
 	decided := b.now
 	for range 40 {

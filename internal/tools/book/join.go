@@ -14,7 +14,7 @@ import (
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
-// This file joins the shards' parts of a transfer. The lowest shard decides it, and the others write a round or a whole outage later.
+// This file joins the shards' parts of a transfer. One shard decides it, and the others write a round or a whole outage later.
 
 // The parts of a transfer are first looked for this near to each other.
 const usuallyWithin = int64(2 * time.Second)
@@ -63,13 +63,13 @@ func (r *Reader) join(ctx context.Context, commits []*commit) ([]transfer, error
 		}
 		return all, nil
 	}
-	shard, shards := int(commits[0].seal.Batch().Shard), len(r.Archive.File().Shards)
+	shard := int(commits[0].seal.Batch().Shard)
 	for _, m := range commits {
 		if m.pinned {
 			homes[string(m.legs[0][:])] = books.When{Earliest: cmp.Or(m.since, m.when.Earliest), Latest: m.when.Latest}
 		}
 	}
-	found, err := r.findLegs(ctx, homes, theirHomes, func(n int) bool { return n < shard })
+	found, err := r.findLegs(ctx, homes, theirHomes, func(n int) bool { return n != shard })
 	if err != nil {
 		return nil, err
 	}
@@ -88,7 +88,7 @@ func (r *Reader) join(ctx context.Context, commits []*commit) ([]transfer, error
 			}
 		}
 	}
-	if found, err = r.findLegs(ctx, legs, theirPins, func(n int) bool { return 0 < n && n < shards && n != shard }); err != nil {
+	if found, err = r.findLegs(ctx, legs, theirPins, func(n int) bool { return n != shard }); err != nil {
 		return nil, err
 	}
 	for i := range all {

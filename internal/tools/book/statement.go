@@ -301,11 +301,14 @@ func (w *walk) settlePins(ctx context.Context) error {
 			legs[string(p.leg[:])] = books.When{Earliest: max(p.since, w.From), Latest: w.Time}
 		}
 	}
-	decided, err := w.findLegs(ctx, legs, anyDecision, func(shard int) bool { return shard < int(w.Shard) })
+	decided, err := w.findLegs(ctx, legs, anyDecision, func(shard int) bool { return shard != int(w.Shard) })
 	for _, home := range decided {
 		w.Time, w.Current = min(w.Time, home.when.Earliest), w.Current && w.CurrentAt != 0 && home.when.Earliest > w.CurrentAt
 	}
-	for shard := uint16(0); err == nil && len(decided) < len(legs) && shard < w.Shard; shard++ {
+	for shard := range uint16(len(w.Archive.File().Shards)) {
+		if err != nil || len(decided) == len(legs) || shard == w.Shard {
+			continue
+		}
 		var pieces []piece
 		if pieces, err = w.pieces(shard); len(pieces) == 0 {
 			w.Time = w.settled()

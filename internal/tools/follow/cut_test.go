@@ -184,3 +184,27 @@ func TestACiteWithAFalseDigestSpoilsNoBackup(t *testing.T) {
 		t.Errorf("the cut has %q, with the doubts %q", b.Values(cut), cut.Doubts)
 	}
 }
+
+func TestASalvageHalvesNoTransferThatAHigherShardHasDecided(t *testing.T) {
+	for _, c := range []struct {
+		short, steps int
+		want         [2]string
+	}{{0, 0, before}, {0, 1, after}, {1, 1, before}, {1, 2, before}, {1, 3, after}} {
+		t.Run(fmt.Sprint("shard ", c.short, " after ", c.steps), func(t *testing.T) {
+			b, steps := followtest.NewBank(t), 0
+			b.Show()
+			b.Post(func(shard int) {
+				if shard == c.short {
+					steps++
+				}
+				if shard != c.short || steps <= c.steps {
+					b.Disks[shard].Show()
+				}
+			})
+			cut := take(t, b, 1)
+			if got := b.Values(cut); got != c.want || cut.Doubts != nil {
+				t.Errorf("the salvage has %q, with the doubts %q", got, cut.Doubts)
+			}
+		})
+	}
+}

@@ -31,7 +31,7 @@ type Write struct {
 	Name    string
 	Version uint64
 	Author
-	// Batch is zero for the rest of a transfer that a lower shard had decided by the cut.
+	// Batch is zero for the rest of a transfer that another shard had decided by the cut.
 	Batch uint64
 	When
 }

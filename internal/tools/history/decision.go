@@ -60,20 +60,23 @@ func (p pins) note(step *follow.Step, steps []ledger.Step) {
 	}
 }
 
-// citedBy returns, for each shard up to last, the latest of its batches that a lower shard cites by a time. A decision cites
+// citedBy returns, for each shard, the latest of its batches that one of some homes cites by a time. A decision cites
 // its pins' grants, so one from before that time is for no later pin, however far the shards' clocks are apart.
-func citedBy(ctx context.Context, scope follow.Scope, last uint16, to time.Time) []uint64 {
-	cited := make([]uint64, last+1)
+func citedBy(ctx context.Context, scope follow.Scope, to time.Time, among func(home uint16) bool) []uint64 {
+	cited := make([]uint64, len(scope.File.Shards))
 	if to.IsZero() {
 		return cited
 	}
 	var op wire.Op
-	for home := range last {
+	for home := range uint16(len(cited)) {
+		if !among(home) {
+			continue
+		}
 		// A decision that cannot be read dates no write.
 		_, _ = scope.Steps(ctx, home, func(step *follow.Step) error {
 			for i := range step.Result.Frames {
 				_ = op.ReadEach(step.Result.Frames[i].Ops, func() bool {
-					if op.Verb == wire.Cite && home < op.Shard && op.Shard <= last {
+					if op.Verb == wire.Cite && op.Shard != home && int(op.Shard) < len(cited) {
 						cited[op.Shard] = max(cited[op.Shard], op.Number)
 					}
 					return true
@@ -102,7 +105,8 @@ func dateByDecisions(ctx context.Context, scope follow.Scope, entries []*Entry) 
 	}
 	for shard, wanted := range homes {
 		// A home that is down or damaged must not hide the history of another shard.
-		_, _ = scope.Steps(ctx, shard, func(step *follow.Step) error { return decisions(step, wanted) })
+		asked := map[wire.Ref]bool{}
+		_, _ = scope.Steps(ctx, shard, func(step *follow.Step) error { return decisions(step, wanted, asked) })
 		for _, writes := range wanted {
 			for _, e := range writes {
 				if granted := e.pin.granted; !granted.IsZero() && granted.Before(e.Time) {
@@ -117,23 +121,33 @@ func dateByDecisions(ctx context.Context, scope follow.Scope, entries []*Entry) 
 }
 
 // decisions dates the writes that a batch decides, and takes them from those wanted.
-func decisions(step *follow.Step, wanted map[wire.Ref][]*Entry) error {
+// Asked keeps the homes that have been told to decide, since a post may wait for its locks.
+func decisions(step *follow.Step, wanted map[wire.Ref][]*Entry, asked map[wire.Ref]bool) error {
 	var op wire.Op
 	for i := range step.Result.Frames {
 		frame := &step.Result.Frames[i]
 		_ = op.ReadEach(frame.Ops, func() bool { // nonsense was never run
 			home := wire.Ref{Shard: step.Header.Shard, Session: frame.Session, Op: op.Number}
-			if op.Verb != wire.Decide || !step.Ledger.Decided(home) {
-				return true
+			if op.Posts() {
+				home.Op = op.Plan.Post.Home.Op
 			}
-			for _, e := range wanted[home] {
-				if e.cutBefore(step); step.Earliest.Before(e.Time) { // or else this shard's clocks are ahead
-					e.date(step.When)
-				}
+			if (op.Verb == wire.Decide || op.Posts()) && wanted[home] != nil {
+				asked[home] = true
 			}
-			delete(wanted, home)
 			return true
 		})
+	}
+	for home := range asked {
+		if !step.Ledger.Decided(home) {
+			continue
+		}
+		for _, e := range wanted[home] {
+			if e.cutBefore(step); step.Earliest.Before(e.Time) { // or else this shard's clocks are ahead
+				e.date(step.When)
+			}
+		}
+		delete(wanted, home)
+		delete(asked, home)
 	}
 	if len(wanted) == 0 {
 		return follow.ErrEnough

@@ -159,7 +159,7 @@ func Read(ctx context.Context, q Query) (*History, error) {
 	scope := follow.Scope{File: q.File, Member: q.Member, Archive: q.Archive}
 	err := t.expect()
 	if err == nil {
-		t.listed.cited = citedBy(ctx, scope, t.Shard, q.To)[t.Shard]
+		t.listed.cited = citedBy(ctx, scope, q.To, func(home uint16) bool { return home != t.Shard })[t.Shard]
 		err = t.format1(ctx)
 	}
 	if err == nil {

@@ -44,7 +44,7 @@ type Write struct {
 // ByKey returns the last writes of the authors that key stands for, or all if last is zero, each with its cut.
 func ByKey(ctx context.Context, scope follow.Scope, key string, period Period, last int) (*Writes, error) {
 	shards := make([]search, len(scope.File.Shards))
-	cited := citedBy(ctx, scope, uint16(len(shards)-1), period.To)
+	cited := citedBy(ctx, scope, period.To, func(uint16) bool { return len(shards) > 1 })
 	group, walking := errgroup.WithContext(ctx)
 	for shard := range uint16(len(shards)) {
 		shards[shard].listing = listing[Write]{Period: period, cited: cited[shard], last: last, entry: func(w *Write) *Entry { return &w.Entry }}
@@ -89,7 +89,7 @@ func (s *search) read(ctx context.Context, scope follow.Scope, shard uint16, key
 	over := false
 	scope.Begin = func(l *ledger.Ledger) { open, s.unproved = openPins(l), s.unproved+l.UnprovedKeys() }
 	walked, err := scope.Steps(ctx, shard, func(step *follow.Step) error {
-		if step.Latest.Before(s.From) && shard == 0 { // which has no pins to note
+		if step.Latest.Before(s.From) && len(scope.File.Shards) == 1 { // so there are no pins to note
 			return nil
 		}
 		steps := stepsBy(step, key)

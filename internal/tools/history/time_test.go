@@ -173,3 +173,27 @@ func TestAKeysHistoryReportsAForgery(t *testing.T) {
 		t.Errorf("%+v (%v)", w, err)
 	}
 }
+
+func TestAWriteThatAHigherShardHasDecidedIsDatedByTheRunOfItsPost(t *testing.T) {
+	b := followtest.NewBank(t)
+	var steps []time.Time
+	b.Post(func(shard int) {
+		steps = append(steps, time.Unix(0, b.Disks[shard].Now).UTC())
+		for range 3 {
+			for _, d := range b.Disks {
+				d.Stamp()
+				d.Now += int64(300 * time.Millisecond)
+			}
+		}
+	})
+	decided, both := steps[3], shards{b.Disks[0].Log, b.Disks[1].Log}
+	period := history.Period{From: decided, To: decided.Add(time.Millisecond)}
+	h, err := history.Read(t.Context(), history.Query{Name: b.Names[0], File: b.File, Archive: both, Period: period})
+	if err != nil || len(h.Entries) != 1 || h.Entries[0].Kind != "written" || !h.Entries[0].Time.Equal(decided) {
+		t.Errorf("decided at %v, but %+v (%v)", decided, h, err)
+	}
+	w, err := history.ByKey(t.Context(), follow.Scope{File: b.File, Archive: both}, b.Client(cluster.Worker, 0).Credential.Key.String(), period, 0)
+	if err != nil || len(w.Writes) != 2 || !w.Writes[0].Time.Equal(decided) || !w.Writes[1].Time.Equal(decided) {
+		t.Errorf("decided at %v, but the key has %+v (%v)", decided, w, err)
+	}
+}

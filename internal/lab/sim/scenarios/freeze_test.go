@@ -100,3 +100,39 @@ func waitersGoOn(t *testing.T, state cluster.State) {
 	w.Run(time.Second)
 	freeze(nil)
 }
+
+func TestATransferThatWaitsForAPinPostsInAFreeze(t *testing.T) {
+	t.Run("its home is lower", func(t *testing.T) { postsInAFreeze(t, 0) })
+	t.Run("its home is higher", func(t *testing.T) { postsInAFreeze(t, 1) })
+}
+
+func postsInAFreeze(t *testing.T, home uint16) {
+	w := newWorld(t, sim.Config{Shards: 2})
+	worker, operator, names := w.AddClient(cluster.Worker, time.Minute), w.AddClient(cluster.Operator, 0), w.File.Probes()
+	post := func() *sim.Call {
+		call := worker.Post(home, sim.Add(min(names[0], names[1]), 1, 0), sim.Add(max(names[0], names[1]), 1, 0))
+		w.Run(time.Second)
+		return call
+	}
+	freeze := func(want error) {
+		t.Helper()
+		for _, shard := range []uint16{0, 1} {
+			call := operator.Submit(shard, wire.Op{Verb: wire.Freeze, Freeze: new(w.File.Freeze(w.Owner, cluster.Frozen, 1))})
+			if w.Run(time.Second); !call.Ended || !errors.Is(call.Err, want) {
+				t.Fatalf("shard %d answers %v, want %v", shard, call.Err, want)
+			}
+		}
+	}
+	holder := w.AddClient(cluster.Worker, time.Minute).Acquire(sim.Exclusive(names[1-home]))
+	holder.AwaitGrant(soon)
+	waiter := post()
+	freeze(session.ErrBusy)
+	if late := post(); !errors.Is(late.Err, session.ErrFrozen) {
+		t.Fatalf("a new transfer gives %v", late.Err)
+	}
+	if holder.Release(); !waiter.AwaitEnd(soon) {
+		t.Fatalf("the transfer that waited gives %v", waiter.Err)
+	}
+	w.Run(time.Second)
+	freeze(nil)
+}

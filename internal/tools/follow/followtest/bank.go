@@ -76,3 +76,24 @@ func (b *Bank) Values(cut *follow.Cut) (values [2]string) {
 	}
 	return values
 }
+
+// Post is Transfer for a worker whose home is the second shard, and takes its lock last. That waits for a reader, whose release is the decision.
+func (b *Bank) Post(step func(shard int)) {
+	pin, home, reader := b.Disks[0].Worker(2), b.Disks[1].Worker(2), b.Disks[1].Worker(3)
+	stamp := func(shard int, frames ...wire.Frame) {
+		b.Disks[shard].Stamp(frames...)
+		step(shard)
+	}
+	stamp(1, home.Frame(wire.Op{Verb: wire.Open, Number: 1}), reader.Frame(lt.Acquire(1, lock.Shared, b.Names[1])))
+	opened, after := wire.Ref{Shard: 1, Session: home.ID, Op: 1}, lt.Commit(1, "after")
+	op := lt.Acquire(1, lock.Exclusive, b.Names[0])
+	op.Verb, op.Across = wire.Pin, &wire.Across{Home: opened}
+	stamp(0, pin.Frame(op))
+	op = lt.Add(2, wire.NoWindow, b.Names[1])
+	op.Plan.Changes[0] = wire.Change{Action: wire.Put, Value: after.Writes[0].Value}
+	op.Plan.Post = &wire.Post{Home: opened, Legs: wire.Legs{{Pin: wire.Ref{Session: pin.ID, Op: 1}, Writes: after.Writes}}}
+	stamp(1, home.Frame(b.Cite(0), op))
+	stamp(1, reader.Frame(lt.Release(1)))
+	stamp(0, pin.Frame(b.Cite(1), after))
+	stamp(1, home.Frame(b.Cite(0), wire.Op{Verb: wire.Forget, Number: 1}))
+}

@@ -1,0 +1,101 @@
+package ledger
+
+import (
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/job"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
+
+// This file runs the transfers whose home takes its locks last. Such a home is a request without tickets, which is there for
+// its pins to name. An Apply with a wire.Post then decides it. The rules are those of models/posts.
+
+// isBare reports whether a request is such a home. No entry shows its steps, so it is answered
+// Done when it opens and when it commits, and NotOpen when it ends otherwise.
+func (req *request) isBare() bool { return len(req.claims) == 0 }
+
+// weight is how many tickets a request counts as.
+func (req *request) weight() int { return max(len(req.claims), 1) }
+
+func (l *Ledger) openBare(s *session, op *wire.Op) wire.Answer {
+	switch {
+	case !l.may(s, cluster.Worker):
+		return wire.Denied
+	case l.overloaded(s, 1, 0):
+		return wire.Overloaded
+	}
+	if refusal := l.refusal(s, op, nil); refusal != 0 {
+		return refusal
+	}
+	number := op.Number
+	s.requests.firm.Put(number, l.newRequest(s, number, 0))
+	s.countTickets(1, 1)
+	l.onUndo(func() { s.requests.firm.Delete(number) })
+	return wire.Done
+}
+
+// closeBare is the part of close that steps would do.
+func (l *Ledger) closeBare(req *request, how ending) {
+	l.onUndo(func() { req.session.requests.firm.Put(req.op, req) })
+	if how == committed {
+		l.answer(req.session, req.op, wire.Done)
+	} else {
+		l.answer(req.session, req.op, wire.NotOpen)
+	}
+}
+
+// homeFor returns the request that a post is to decide, or nil if that has ended.
+func (l *Ledger) homeFor(s *session, p *wire.Post) *request {
+	if home := s.requests.Get(p.Home.Op); home != nil && home.isBare() && l.ref(home) == p.Home {
+		return home
+	}
+	return nil
+}
+
+// continues reports whether an operation is the rest of a request that the shard has already taken.
+func (l *Ledger) continues(s *session, op *wire.Op) bool {
+	return op.Posts() && l.homeFor(s, op.Plan.Post) != nil
+}
+
+// runPlan leaves what an Apply writes in l.result, unless it returns a refusal. A post runs only while all its pins are held.
+func (l *Ledger) runPlan(s *session, plan *wire.Plan, state func(int) job.State) wire.Answer {
+	if p := plan.Post; p != nil {
+		if home := l.homeFor(s, p); !l.mayBeLegs(p.Legs) {
+			return wire.Nonsense
+		} else if home == nil || home.barredFrom(p.Legs) {
+			return wire.Orphaned
+		}
+	}
+	if l.result.Run(plan, state); l.writesTooMuch() {
+		return wire.TooLarge
+	}
+	return 0
+}
+
+// post decides the transfer of a plan that has run and is done. The caller must then make its writes, unless this returns a refusal.
+// Any other plan leaves its home open, for the worker to end.
+func (l *Ledger) post(s *session, plan *wire.Plan) wire.Answer {
+	if plan.Post == nil || l.result.Verdict != job.Done {
+		return 0
+	}
+	home, legs := l.homeFor(s, plan.Post), plan.Post.Legs
+	if !l.takesRoom(home, debtsOf(legs)) {
+		return wire.Overloaded
+	}
+	l.remember(s, home.op, l.uptime.total, legs)
+	l.close(home, committed, nil)
+	l.noteLegs(home, legs, l.result.Writes)
+	return 0
+}
+
+// tellLenders follows the draws of a request that waits. A pin whose home is a lower shard is out of the order that
+// rules out deadlocks, so its worker must know when others wait for it. It hears Busy, once for each ticket at most.
+func (l *Ledger) tellLenders(req *request) {
+	for i := range req.claims {
+		c := &req.claims[i]
+		if before := c.Previous(); before != nil && before.Ticket+1 == c.Ticket && before.Owner.request.isLent() {
+			l.answer(before.Owner.request.session, before.Owner.request.op, wire.Busy)
+		}
+	}
+}
+
+func (req *request) isLent() bool { return req.cross != nil && req.cross.lent }

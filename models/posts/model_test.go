@@ -1,0 +1,53 @@
+package posts
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/lockledger/lockledger/models/explore"
+)
+
+// The first shard has a fee account and an account, and each other shard an account.
+const fees, low, middle, high = 0, 1, 2, 3
+
+type claims = [records]claim
+
+var (
+	debit, credit, look = claim{exclusive, -1}, claim{exclusive, 1}, claim{mode: read}
+
+	feeFromAbove = job{claims{fees: credit, middle: debit}, true, 0}
+	feeFromBoth  = job{claims{fees: credit, low: debit, middle: debit, high: credit}, true, 0}
+	homeBetween  = job{claims{low: debit, middle: credit, high: debit}, true, 1}
+	homeAbove    = job{claims{fees: debit, middle: credit}, true, 1}
+	collect      = job{claims{fees: debit, high: credit}, true, 0}
+	inOrder      = job{claims: claims{low: credit, middle: debit}}
+	withinShard  = job{claims: claims{fees: credit, low: debit}}
+	total        = job{claims: claims{fees: look, middle: look, high: look}}
+
+	kinds = []job{feeFromAbove, feeFromBoth, homeBetween, homeAbove, collect, inOrder, withinShard, total}
+)
+
+func with(jobs ...job) explore.Model[state] { return scene(jobs).model }
+
+func TestPromisesHold(t *testing.T) {
+	explore.Holds(t, "a floor and an overflow", with(feeFromAbove, feeFromAbove, collect), refused)
+	explore.Holds(t, "two homes", with(feeFromAbove, homeAbove), yielded)
+	explore.Holds(t, "a reader", with(feeFromAbove, total), yielded)
+	explore.Holds(t, "a wait through another record", with(feeFromAbove, withinShard, inOrder), yielded)
+	for a := 0; a < len(kinds) && explore.Large(); a++ {
+		for b := a; b < len(kinds); b++ {
+			for c := b; c < len(kinds); c++ {
+				explore.Holds(t, fmt.Sprint("kinds ", a, b, c), with(kinds[a], kinds[b], kinds[c]))
+			}
+		}
+	}
+}
+
+func TestEachSafeguardIsNeeded(t *testing.T) {
+	explore.Needs(t, pinsFirst, with(feeFromAbove, inOrder), current)
+	explore.Needs(t, barAtRun, with(feeFromAbove), balanced)
+	explore.Needs(t, onlyIfDone, with(feeFromAbove, inOrder), exact)
+	explore.Needs(t, staysOpen, with(feeFromAbove), current)
+	explore.Needs(t, yields, with(feeFromAbove, total), explore.Progress)
+	explore.Needs(t, withdrawFirst, with(feeFromAbove, inOrder), balanced)
+}

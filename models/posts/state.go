@@ -1,0 +1,107 @@
+// Package posts model-checks a transfer across shards whose home takes its locks last, and holds them for no time.
+// It shares no code with the product, and rules.md gives the rules and results.
+package posts
+
+import "github.com/lockledger/lockledger/models/explore"
+
+// The promises.
+const (
+	exact    explore.Promise = "a job is saved or refused just as if it ran alone at its decision"
+	current  explore.Promise = "a read has every write that has been decided, and no other"
+	balanced explore.Promise = "the records end with just the saved jobs' changes"
+	ordered  explore.Promise = "the feed can give each record's writes in order"
+)
+
+// The safeguards.
+const (
+	pinsFirst     explore.Rule = "P2: a post is sent only once every pin is held"
+	barAtRun      explore.Rule = "P3: a post is checked for aborted pins when it runs"
+	onlyIfDone    explore.Rule = "P3: a post decides only if the conditions hold in every shard"
+	staysOpen     explore.Rule = "P3: the home is open until its post runs, and no longer"
+	yields        explore.Rule = "P4: a post that waits is withdrawn once a lent pin is wanted"
+	withdrawFirst explore.Rule = "P4: the pins are given back only after the post has ended"
+)
+
+const (
+	maxJobs = 3
+	shards  = 3
+	records = shards + 1
+	most    = 2 // a record's highest value, which stands for 2⁶³ − 1
+	// After losing its place this often, a job locks in the order of the shards.
+	mostYields = 1
+)
+
+// shardOf puts two records in the first shard, and one in each other.
+func shardOf(record int) int { return max(record-1, 0) }
+
+type mode uint8
+
+const (
+	none mode = iota
+	read
+	exclusive
+)
+
+// claim is what a job asks of one record. Its sum must be from 0 to most.
+type claim struct {
+	mode   mode
+	amount int8
+}
+
+func (c claim) allows(value int8) bool { return value+c.amount >= 0 && value+c.amount <= most }
+
+// job has a claim for each record, of which some are none.
+type job struct {
+	claims [records]claim
+	posts  bool
+	home   int // if it posts
+}
+
+// scene is the jobs. Every record starts at 1.
+type scene []job
+
+const first = 1
+
+type phase uint8
+
+const (
+	unasked phase = iota
+	waiting
+	held
+	closed
+)
+
+type ticket struct {
+	phase  phase
+	ahead  uint8 // the jobs whose tickets are open and earlier
+	seen   int8  // the value at its grant
+	wanted bool  // a ticket has been drawn behind it
+}
+
+type outcome uint8
+
+const (
+	undecided outcome = iota
+	saved
+	unsaved // refused, given up, or only a read
+)
+
+// attempt is what starts afresh when a job has yielded.
+type attempt struct {
+	tickets   [records]ticket
+	withdrawn bool // its post has left the queues
+	barred    bool // its home has called a pin aborted
+}
+
+// state has values as differences from first, so that it starts as zero.
+type state struct {
+	stored   [records]int8
+	attempts [maxJobs]attempt
+	outcomes [maxJobs]outcome
+	yielded  [maxJobs]uint8
+
+	// No rule reads these.
+	truth   [records]int8  // as if each job ran whole at its decision
+	writers [records]uint8 // the jobs that have written each record
+	follows [maxJobs]uint8 // the jobs that the feed must give first
+}
