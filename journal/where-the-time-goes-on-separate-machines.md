@@ -9,3 +9,10 @@ One machine cannot answer these, since its hops take no time and it lacks the co
 3. 25,000 workers behind agents got 210,000 of the burst's 400,000. Was that the small packets, as we guessed?
 
 The smallest cluster for the third has five witnesses, two coordinators, eight agents and eight machines for the workers.
+
+The first runs left these, for which the cluster has 40 witnesses, eight coordinators and 24 machines for the load:
+
+4. Do 25,000 workers get the burst once their packets are spread over more machines? Do 100,000 get the peak?
+5. Do eight shards carry 3 million grants a second on 30 million records, with a p99 of 100 ms? If not, what is full?
+6. The machines use BBR, which paces packets. Does a round get shorter with Reno, or with fewer batches or frames?
+7. What does each fault cost at this size, and for how long?
