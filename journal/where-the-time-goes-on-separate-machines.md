@@ -16,3 +16,4 @@ The first runs left these, for which the cluster has 40 witnesses, eight coordin
 5. Do eight shards carry 3 million grants a second on 30 million records, with a p99 of 100 ms? If not, what is full?
 6. The machines use BBR, which paces packets. Does a round get shorter with Reno, or with fewer batches or frames?
 7. What does each fault cost at this size, and for how long?
+8. For [the books](the-book.md): what does a real hour of the main job's log cost the archive, and a question about it? That has seven machines of its own.
