@@ -85,6 +85,7 @@ type Candidate struct {
 	failedAt  time.Duration
 	fitAt     time.Duration
 	excusedAt time.Duration // when it was last ready, or had no need to be
+	backAt    time.Duration // since when it has answered; zero while it does not
 }
 
 // New returns an Election that has heard from nobody.
@@ -99,6 +100,9 @@ func (e *Election) Candidate(n int) Candidate { return e.candidates[n] }
 func (e *Election) Hear(n int, offer wire.Offer) {
 	if offer.Boot == 0 {
 		return
+	}
+	if !e.Answers(n) {
+		e.candidates[n].backAt = e.view.Now()
 	}
 	e.candidates[n].twins.hear(e.candidates[n].Boot, offer.Boot, e.view.Now())
 	e.candidates[n].Offer, e.candidates[n].Heard = offer, e.view.Now()

@@ -139,6 +139,32 @@ func TestASpareIsCalledWhenAFollowerIsLost(t *testing.T) {
 	}
 }
 
+func TestAFollowerThatIsBackKeepsOnlyAnUnreadySpareAtRest(t *testing.T) {
+	for name, c := range map[string]struct {
+		since       time.Duration
+		spareBehind uint64
+		rests       bool
+	}{
+		"the spare would have to copy the shard": {time.Second, logEnd, true},
+		"it is ready":                            {time.Second, 0, false},
+		"the follower stays behind":              {calledFor, logEnd, false},
+	} {
+		w := newWitness(3)
+		back, last := w.succession[1], w.succession[2]
+		w.Lose(back)
+		w.ChooseSpares()
+		for end := w.now + c.since; w.now <= end; w.now += UpFor / 2 {
+			w.offer(w.home(), 0)
+			w.offer(back, logEnd)
+			w.offer(last, c.spareBehind)
+			w.ChooseSpares()
+		}
+		if w.Candidate(last).Spare != c.rests {
+			t.Errorf("%s: it rests: %v", name, !c.rests)
+		}
+	}
+}
+
 func TestACheatMakesWayHoweverOftenTheOtherHasFailed(t *testing.T) {
 	w := newWitness(1)
 	fail := func() {

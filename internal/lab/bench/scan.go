@@ -2,12 +2,15 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lockledger/lockledger/internal/host/agentlink"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 )
 
@@ -31,7 +34,12 @@ func (b *Bench) inRuns(ctx context.Context, what string, visit func(context.Cont
 func (b *Bench) scan(ctx context.Context, what string, exclusive bool, visit func(context.Context, Grant, []holding) error) (int64, error) {
 	var money atomic.Int64
 	err := b.inRuns(ctx, what, func(ctx context.Context, c Client, held []holding, names []string) error {
-		g, err := c.Acquire(ctx, Request{Names: names, Exclusive: exclusive})
+		r := Request{Names: names, Exclusive: exclusive}
+		g, err := c.Acquire(ctx, r)
+		for errors.Is(err, agentlink.ErrFull) && ctx.Err() == nil { // many parts' scans can be more than an agent takes
+			time.Sleep(errorPause)
+			g, err = c.Acquire(ctx, r)
+		}
 		if err != nil {
 			return err
 		}

@@ -156,3 +156,39 @@ func TestRestartsCallNoSpare(t *testing.T) {
 		t.Fatal("the spare has started to follow")
 	}
 }
+
+// The followers come back far behind, since they keep no log. Every spare would otherwise copy every shard, all at once.
+// One is called, since the leader that has failed does not count for a while.
+func TestAnOutageCallsOnlyOneSpare(t *testing.T) {
+	for _, witnessesToo := range []bool{false, true} {
+		t.Run(fmt.Sprint("witnesses too: ", witnessesToo), func(t *testing.T) {
+			t.Parallel()
+			w := start(t, sim.Config{Shards: 2, Coordinators: 5, CheckpointAfter: 1 << 30})
+			awaitHome(t, w)
+			c, record := outrunSpares(t, w)
+			order, down := w.File.Succession(0), slices.Clone(w.Coordinators)
+			if witnessesToo {
+				down = append(down, w.Witnesses...)
+			}
+			for _, n := range down {
+				n.Crash()
+			}
+			w.Run(time.Second)
+			replies := w.Hold(sim.To(w.Coordinators...), func(p *sim.Packet) bool {
+				return p.Shard == 0 && (sim.Is[*wire.Fetched](p) || sim.Is[*wire.Chunk](p))
+			})
+			for _, n := range down {
+				n.Start()
+			}
+			w.Run(5 * time.Second)
+			for i, n := range order {
+				if s := w.Coordinators[n].Coordinator(0).Status(); s.Spare != (i > 2) || s.Behind <= 2000 {
+					t.Errorf("number %d in the succession: %+v", i, s)
+				}
+			}
+			replies.Release()
+			put(t, c, record, "after")
+			awaitFollowers(t, w, 0, order[0], order[1])
+		})
+	}
+}
