@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/host/through"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -230,12 +229,12 @@ func (g *Grant) endedThrough(committed bool) {
 }
 
 // proofThrough is Proof for a client that has agents.
-func (g *Grant) proofThrough(committed bool) []byte {
+func (g *Grant) proofThrough(committed bool) *wire.Proof {
 	writes := g.through().Result.Writes
 	if g.draft != nil && committed {
 		writes = g.draft.writes
 	}
-	return codec.Append(nil, g.through().Proof(g.client.member.Newest().File, writes))
+	return g.through().Proof(g.client.member.Newest().File, writes)
 }
 
 // probeThrough tries a lock through an agent, and returns the batch that has answered.

@@ -16,7 +16,7 @@ import (
 // Peek returns a record's last committed value and version, as they were at some moment during the call. It joins no queue:
 // it waits for no holder, and delays no writer. Two peeks are of two moments, so use [Client.Get] for values that must add up.
 //
-// The witnesses certify the answer, but it is no grant. The result's token is zero, and its proof is nil.
+// The witnesses certify the answer, but it is no grant. The result's token is zero, and its proof shows only the value and its time.
 // If a transfer across shards holds the record, Peek also asks the shard that decides it, and waits while that is down.
 func (c *Client) Peek(ctx context.Context, name string) (*Result, error) {
 	began := c.begin()
@@ -41,7 +41,7 @@ func (g *Grant) peek(ctx context.Context) error {
 		how.Flags |= stream.Peek
 		err := g.askAgent(ctx, how, nil)
 		if err == nil {
-			g.saw(&g.through().Sight)
+			g.saw(&question{sight: g.through().Sight})
 		}
 		return err
 	} else if err := g.admit(ctx); err != nil {
@@ -51,10 +51,10 @@ func (g *Grant) peek(ctx context.Context) error {
 	first, err := c.ask(ctx, shard, peek)
 	if err != nil {
 		return err
-	} else if g.saw(first); first.Home == nil {
+	} else if g.saw(first); first.sight.Home == nil {
 		return nil
 	}
-	switch _, err := c.ask(ctx, first.Home.Shard, wire.Op{Verb: wire.IsOpen, Across: &wire.Across{Home: *first.Home}}); {
+	switch _, err := c.ask(ctx, first.sight.Home.Shard, wire.Op{Verb: wire.IsOpen, Across: &wire.Across{Home: *first.sight.Home}}); {
 	case errors.Is(err, ErrBusy): // it has not decided
 		return nil
 	case !errors.Is(err, session.ErrNoSession):
@@ -64,7 +64,7 @@ func (g *Grant) peek(ctx context.Context) error {
 	for pause := firstPeekPause; ; pause = min(2*pause, longestPeekPause) {
 		if next, err := c.ask(ctx, shard, peek); err != nil {
 			return err
-		} else if g.saw(next); next.Outlasts(first) {
+		} else if g.saw(next); next.sight.Outlasts(&first.sight) {
 			return nil
 		}
 		select {
@@ -75,27 +75,37 @@ func (g *Grant) peek(ctx context.Context) error {
 	}
 }
 
-func (g *Grant) saw(s *wire.Sight) {
-	found := session.Record{Version: s.Version, Overtaken: -1}
+func (g *Grant) saw(q *question) {
+	s := &q.sight
+	found := session.Record{Grant: q.source, Version: s.Version, Overtaken: -1}
 	if s.HasValue {
 		found.Value = append([]byte{}, s.Value...)
 	}
 	g.request.Records = append(g.request.Records[:0], found)
 }
 
+func (g *Grant) peekProof() *wire.PeekProof {
+	id := g.client.member.File.ID
+	if call := g.through(); call != nil {
+		return wire.NewPeekProof(id, call.Sighted.Leaf, *call.Sighted.Place)
+	}
+	return g.record(0).Grant.ProvePeek(id)
+}
+
 // question is a Peek or an IsOpen, and the watcher of its request.
 type question struct {
 	session.Request
-	sight wire.Sight
-	ended chan error
+	sight  wire.Sight
+	source session.Source
+	ended  chan error
 }
 
-func (*question) Granted()           {}
-func (*question) Lost()              {}
-func (q *question) Saw(s wire.Sight) { q.sight = s }
-func (q *question) Ended(err error)  { q.ended <- err }
+func (*question) Granted()                              {}
+func (*question) Lost()                                 {}
+func (q *question) Saw(s wire.Sight, at session.Source) { q.sight, q.source = s, at }
+func (q *question) Ended(err error)                     { q.ended <- err }
 
-func (c *Client) ask(ctx context.Context, shard uint16, op wire.Op) (*wire.Sight, error) {
+func (c *Client) ask(ctx context.Context, shard uint16, op wire.Op) (*question, error) {
 	if ctx.Err() != nil {
 		return nil, ended(ctx)
 	} else if c.barred.Load() {
@@ -111,7 +121,7 @@ func (c *Client) ask(ctx context.Context, shard uint16, op wire.Op) (*wire.Sight
 		if err == nil && q.sight.Version == 0 { // only a sight says that a peek is done
 			err = ErrInvalid
 		}
-		return &q.sight, err
+		return q, err
 	case <-s.loop.Done():
 		return nil, ErrClosed
 	case <-ctx.Done():

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/protocol/verify"
 	"github.com/lockledger/lockledger/internal/tools/local"
 )
 
@@ -25,14 +26,26 @@ func (b *bank) peeks(name, want string) *lockledger.Result {
 	if b.check(err); string(r.Value(name)) != want {
 		b.t.Fatalf("a peek at %s gave %q, want %q", name, r.Value(name), want)
 	}
+	proof := r.Proof()
+	p, err := verify.Peek(b.cluster.File, proof)
+	if b.check(err); string(p.Name) != name || string(p.Value) != want || p.Version != r.Version(name) {
+		b.t.Fatalf("the proof of a peek at %s shows %+v", name, p.Sight)
+	}
+	for at := range proof {
+		proof[at] ^= 1
+		if _, err := verify.Peek(b.cluster.File, proof); err == nil {
+			b.t.Fatalf("a peek's proof verifies with its byte %d changed", at)
+		}
+		proof[at] ^= 1
+	}
 	return r
 }
 
 func TestAPeekWaitsForNoHolder(t *testing.T) {
 	inTwoShards(t, func(b *bank, low, high string) {
 		none := b.peeks(low, "")
-		if none.Value(low) != nil || none.Token(low) != 0 || none.Proof() != nil {
-			b.t.Fatal("a peek at a new record has a value, a token or a proof")
+		if none.Value(low) != nil || none.Token(low) != 0 {
+			b.t.Fatal("a peek at a new record has a value or a token")
 		}
 		b.apply(nil, lockledger.Put(low, []byte("1")).IfVersion(none.Version(low)), lockledger.Put(high, []byte{}))
 		if b.peeks(high, "").Value(high) == nil {

@@ -44,13 +44,11 @@ func (r *Result) Token(name string) uint64 { return r.grant.Token(name) }
 // Overtaken is as [Grant.Overtaken].
 func (r *Result) Overtaken() time.Duration { return r.grant.Overtaken() }
 
-// Proof returns what `lockledger verify` checks offline: each record's value as it was granted, and any new one. A Peek has none.
-func (r *Result) Proof() []byte {
-	if r.grant.request.Op.Verb == wire.Peek {
-		return nil
-	}
-	return r.grant.Proof()
-}
+// Proof returns what `lockledger verify` checks offline: each record's value as it was granted or peeked at, and any new one.
+func (r *Result) Proof() []byte { return r.grant.Proof() }
+
+// ProofOf is as [Grant.ProofOf].
+func (r *Result) ProofOf(names ...string) []byte { return r.grant.ProofOf(names...) }
 
 func valueOf(s job.State) []byte {
 	if !s.HasValue {

@@ -76,9 +76,16 @@ func appendCommitJSON(b []byte, c *changes.Commit) []byte {
 // appendIDs appends the first of a commit's ids, and all of them if there are several.
 func appendIDs(b []byte, ids []string) []byte {
 	if b = appendField(b, "once", append([]byte{}, cmp.Or(ids...)...)); len(ids) > 1 {
-		all, _ := exactJSON(ids) // strings always encode
-		_ = all.Compact()
-		b = fmt.Appendf(b, `"ids":%s,`, all)
+		b = append(b, `"ids":[`...)
+		for _, id := range ids {
+			if utf8.ValidString(id) {
+				b, _ = jsontext.AppendQuote(b, id)
+			} else {
+				b = append(base64.StdEncoding.AppendEncode(append(b, `{"base64":"`...), []byte(id)), `"}`...)
+			}
+			b = append(b, ',')
+		}
+		b = append(closeList(b), ',')
 	}
 	return b
 }

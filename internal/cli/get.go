@@ -65,12 +65,12 @@ func (c *getCommand) read(ctx context.Context, name string) (readRecord, error) 
 	}); err != nil {
 		return nil, explain(w.ctx, name, err)
 	}
-	return found, nil
+	return found, c.save(found)
 }
 
 func (c *getCommand) Run(ctx context.Context) error {
-	if c.Peek && (c.Proof != "" || c.NoWait) {
-		return errors.New("--peek takes no lock, so it goes with neither --proof nor --no-wait")
+	if c.Peek && c.NoWait {
+		return errors.New("--peek takes no lock, so it does not go with --no-wait")
 	} else if err := c.check(); err != nil {
 		return err
 	}

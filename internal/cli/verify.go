@@ -29,7 +29,7 @@ import (
 func init() {
 	register(command{
 		name: "verify", group: groupDisputes, order: 20, flags: &verifyCommand{},
-		summary: "Check evidence, a grant's proof, an exhibit, a claim, a statement or an archive offline, and say what it shows.",
+		summary: "Check evidence, a grant's or a peek's proof, an exhibit, a claim, a statement or an archive offline, and say what it shows.",
 		detail:  "It needs only the cluster file, and talks to nobody. It exits 0 if every file verifies, 1 if one does not, and otherwise 3 if only a later release can judge one.",
 		example: "lockledger verify --cluster cluster/cluster.json evidence/*",
 	})
@@ -51,10 +51,11 @@ type verified struct {
 	*evidence.Verdict
 	Entries   []provenEntry    `json:"entries,omitempty"`
 	Job       *exhibit.Job     `json:"job,omitempty"`
+	Peek      *provedPeek      `json:"peek,omitempty"`
 	Statement *provedStatement `json:"statement,omitempty"`
 	Writes    *provedJob       `json:"job_writes,omitempty"`
 
-	print func()         // for those two
+	print func()         // for those three
 	claim *claim.Summary // which has JSON of its own
 }
 
@@ -162,6 +163,9 @@ func verifyFile(f *cluster.File, content []byte) (*verified, error) {
 	if claim.Is(content) {
 		summary, err := claim.Check(f, content)
 		return &verified{Valid: true, Kind: "claim", claim: summary}, err
+	}
+	if bytes.HasPrefix(content, []byte(wire.PeekMagic)) {
+		return verifyPeek(f, content)
 	}
 	if exhibit.Is(content) {
 		job, err := exhibit.Check(f, content)

@@ -7,11 +7,11 @@ import { parseArgs } from "node:util";
 import { checkClusterFile, maxClusterFile } from "./clusterfile.js";
 import { checkFile, maxFile } from "./file.js";
 import { attempt, hex, Refusal } from "./reader.js";
-import { tellClaim, tellProof, tellVerdict } from "./words.js";
+import { tell } from "./words.js";
 
 const usage = `Usage: node dist/src/main.js --cluster cluster.json [--json] [FILE]
 
-Checks the cluster file, and FILE if there is one: evidence, a grant's proof or a claim.`;
+Checks the cluster file, and FILE if there is one: evidence, a grant's or a peek's proof, a claim, a statement or a job.`;
 
 const exhibitMagic = /^lockledger\/[23]\/exhibit\n/;
 
@@ -30,13 +30,7 @@ function check(clusterFile: Buffer, input: Buffer | undefined): { result: Result
   ];
   if (!input) return { result: { cluster: file }, lines: [["Valid cluster file."], trust] };
   const shown = checkFile(cluster, input);
-  const lines =
-    "entries" in shown
-      ? tellProof(shown.entries)
-      : "claim" in shown
-        ? tellClaim(shown.claim)
-        : tellVerdict(shown.verdict);
-  return { result: { cluster: file, ...shown }, lines: [lines, trust] };
+  return { result: { cluster: file, ...shown }, lines: [tell(shown), trust] };
 }
 
 /** Yields a proof's entries one at a time, since together they may be longer than a string can be. */

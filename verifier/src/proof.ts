@@ -28,16 +28,26 @@ export const readShown = (r: Reader) => ({
   ...r.encoded(() => ({ header: readHeader(r), certificate: readCertificate(r) })),
 });
 
-/** Returns the entries that the proof shows to be in a certified log, or refuses it. */
-export function checkProof(cluster: Cluster, input: Buffer) {
+function readProof(cluster: Cluster, input: Buffer) {
   const proof = decode(input, (r) => {
     r.literal(proofMagic);
     return { cluster: r.hash(), entries: r.list(readShown) };
   });
   must(proof.cluster.equals(cluster.id), "cluster", "the proof is from another cluster");
   must(proof.entries.length > 0, "empty", "the proof has no entry");
+  return proof.entries;
+}
+
+/** Returns the entries that the proof shows to be in a certified log, or refuses it. */
+export function checkProof(cluster: Cluster, input: Buffer) {
   const certified = new Set<string>(); // thousands of entries may be of one batch
-  return proof.entries.map((shown) => checkShown(cluster, shown, certified));
+  return readProof(cluster, input).map((shown) => checkShown(cluster, shown, certified));
+}
+
+/** Checks a proof, and returns all that it has of its first entry. */
+export function shownIn(cluster: Cluster, input: Buffer): Shown {
+  checkProof(cluster, input);
+  return readProof(cluster, input)[0] as Shown;
 }
 
 export interface Proven {

@@ -1,7 +1,11 @@
 // Results in plain words.
 import { isUtf8 } from "node:buffer";
+import type { Job } from "./books/job.js";
+import type { Statement } from "./books/statement.js";
+import { stamp } from "./books/text.js";
 import type { Claim } from "./claim.js";
-import type { Verdict } from "./file.js";
+import type { Shown, Verdict } from "./file.js";
+import type { Peek } from "./peek.js";
 import type { Proven } from "./proof.js";
 
 /** Quotes a name or value. The accused chose these bytes, so none may steer the terminal or pose as a verdict. */
@@ -14,7 +18,15 @@ export function quote(hex: string): string {
   );
 }
 
-export function tellVerdict(v: Verdict): string[] {
+export function tell(shown: Shown): Iterable<string> {
+  if ("entries" in shown) return tellProof(shown.entries);
+  if ("claim" in shown) return tellClaim(shown.claim);
+  if ("peek" in shown) return tellPeek(shown.peek);
+  if ("statement" in shown) return tellStatement(shown.statement);
+  return "jobs" in shown ? tellJobs(shown.jobs) : tellVerdict(shown.verdict);
+}
+
+function tellVerdict(v: Verdict): string[] {
   const restsOn = {
     proof: `${v.coordinator}'s own signature, and needs nobody else's word`,
     finding: `the word of ${v.signers.join(", ")}, which is ${v.deposes ? "a" : "less than a"} quorum of the witnesses`,
@@ -64,7 +76,7 @@ export function* tellProof(entries: Proven[]): Generator<string> {
   }
 }
 
-export function tellClaim(c: Claim): string[] {
+function tellClaim(c: Claim): string[] {
   const row = (r: Claim["days"][number]) =>
     `  ${r.day} ${r.coordinator || "-"}: ${r.unservedMs / 1000} unserved seconds and ${r.convictions} convictions; ` +
     `of ${r.requests} requests, ${r.late} late, ${r.lateApart} late apart and ${r.unknown} unknown`;
@@ -77,4 +89,37 @@ export function tellClaim(c: Claim): string[] {
     "A quorum of witnesses has signed each unserved second and each conviction.",
     `The counts of requests are not proved. ${c.signer ? `They are the word of ${c.signer}` : "Nobody has signed them"}.`,
   ];
+}
+
+const valueOrNone = (value: string | null | undefined) => (typeof value === "string" ? quote(value) : "none");
+
+function* tellPeek(p: Peek): Generator<string> {
+  yield `Valid peek. It is no grant. A quorum of witnesses certified that ${quote(p.record)} had version ${p.version} and the value ${valueOrNone(p.value)}.`;
+  yield `The key ${p.key} asked. They saw batch ${p.batch} of shard ${p.shard} between ${stamp(BigInt(p.time))} and ${stamp(BigInt(p.latestTime))}.`;
+  if (p.orEarlier) yield "The answer was certified late, as after a failover, so the value may be from before that.";
+  if (p.pinned) yield "A transfer across shards held the record. This file does not show that it was still undecided.";
+}
+
+function* tellStatement(s: Statement): Generator<string> {
+  yield `Valid statement of ${quote(s.name)}, with ${s.lines} lines${s.from ? `, from ${s.from}` : ""}${s.to ? `, before ${s.to}` : ""}.`;
+  yield "A quorum of witnesses certified each line's version and value, and each id that it shows from the record's own shard.";
+  for (const end of s.unproved) yield `The ${end.toUpperCase()} IS UNPROVED, so lines may be missing there.`;
+  for (const version of s.leaps) yield `The LEAP to version ${version} IS UNPROVED, so lines may be missing before it.`;
+  if (s.borderline > 0) yield `Writes that only the maker's word puts outside the period: ${s.borderline}.`;
+  if (s.misdated > 0) yield `Lines that are dated later than their certificates allow: ${s.misdated}.`;
+  if (s.unproved.length + s.leaps.length === 0) yield `No write is missing, up to ${s.completeUntil}.`;
+  yield "The exact times, the keys and any other ids are the word of whoever made it.";
+}
+
+function* tellJobs(jobs: Job[]): Generator<string> {
+  yield "Valid job. A quorum of witnesses certified its ending, and each write's version and new value.";
+  for (const { id, ending, writes } of jobs) {
+    yield `${quote(id)}: ${ending}`;
+    for (const w of writes) {
+      yield `  ${quote(w.record)}: version ${w.version}, value ${valueOrNone(w.value)} in place of ${valueOrNone(w.old)}`;
+      if (w.elsewhere) yield "    UNPROVED: that this write, which is in another shard than the id, is the job's.";
+      if (!w.oldProved) yield "    UNPROVED: its old value.";
+    }
+  }
+  yield "Its exact time, its key, and that it wrote nothing else are the word of whoever made the file.";
 }

@@ -8,6 +8,8 @@ import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { after, before, test } from "node:test";
 import { fileURLToPath } from "node:url";
+import type { Job } from "../src/books/job.js";
+import { sha256 } from "../src/crypto.js";
 import type { Proven } from "../src/proof.js";
 import { hex } from "../src/reader.js";
 import { repository } from "./vectors.js";
@@ -127,4 +129,88 @@ test("both agree on a real proof", async () => {
   assert.deepEqual(added.ours.entries.map(facts), added.theirs.entries.map(facts));
   const told = run(process.execPath, [main, "--cluster", cluster, sums], 0);
   assert.match(told, /version 3, value "70" in place of "75"\n.*\n.*version 1, value "5" in place of none\n/);
+});
+
+/** Edits a statement as a forger would, who makes its last line fit again. */
+function rewritten(file: string, edit: (lines: string[]) => string[]): string {
+  const lines = edit(readFileSync(file, "utf8").split("\n").slice(0, -2));
+  const text = lines.map((line) => `${line}\n`).join("");
+  const count = lines.slice(1).filter((line) => !line.includes('"outside":true')).length;
+  writeFileSync(`${file}.edited`, `${text}{"lines":${count},"sha256":"${hex(sha256(Buffer.from(text)))}"}\n`);
+  return `${file}.edited`;
+}
+
+test("both agree on statements, jobs and peeks", async () => {
+  const home = join(dir, "books");
+  const [whole, part, open, job, peek] = ["whole", "part", "open", "job", "peek"].map((n) =>
+    join(dir, `${n}.saved`),
+  ) as [string, string, string, string, string];
+  const up = spawn(lockledger, ["up", "--dir", home, "--witnesses=3", "--shards=2"], {
+    stdio: ["ignore", "pipe", "inherit"],
+  });
+  const stopped = once(up, "exit");
+  const name = 'a<"\u2028é';
+  try {
+    for await (const line of createInterface(up.stdout)) if (line.startsWith("ready")) break;
+    const ll = (...args: string[]) => run(lockledger, [...args, "--profile", join(home, "worker")], 0);
+    const archive = ["--archive", join(home, "archive")];
+    writeFileSync(join(dir, "bytes"), Buffer.of(0xff, 0));
+    run(
+      "sh",
+      ["-c", `"$0" put "$1" --profile "$2" <"$3"`, lockledger, name, join(home, "worker"), join(dir, "bytes")],
+      0,
+    );
+    ll("put", name, "\t\x7f\\");
+    ll("delete", name);
+    const from = new Date().toISOString();
+    ll("add", name, "5", "b", "1", "c", "1", "d", "1", "--once=one");
+    ll("add", name, "1", "b", "1", "c", "1", "d", "1", "--once=two&");
+    ll("statement", name, ...archive, "--out", whole);
+    ll("statement", name, ...archive, "--from", from, "--to=0s", "--out", part);
+    run(lockledger, ["statement", name, ...archive, "--out", open], 0);
+    ll("job", "two&", ...archive, "--out", job);
+    ll("get", "--peek", name, "--proof", peek);
+  } finally {
+    up.kill();
+    await stopped;
+  }
+
+  const cluster = join(home, "cluster.json");
+  const edits = [rewritten(whole, (lines) => lines.toSpliced(1, 1))];
+  const unproved = [whole, part, open, ...edits].map((file) => {
+    const { ours, theirs } = verifyBoth(cluster, file, 0);
+    const { lines, unproved, completeUntil, borderline } = ours.statement;
+    const s = theirs.statement;
+    assert.deepEqual(
+      [lines, unproved, completeUntil, borderline],
+      [s.lines, s.unproved, s.complete_until ?? null, s.borderline ?? 0],
+    );
+    return unproved.join();
+  });
+  assert.deepEqual(unproved, ["", "", "end", "start"]);
+  assert.match(run(process.execPath, [main, "--cluster", cluster, whole], 0), /with 5 lines.*No write is missing/s);
+  verifyBoth(
+    cluster,
+    rewritten(whole, (lines) => lines.toSpliced(2, 1)),
+    1,
+  );
+  verifyBoth(
+    cluster,
+    rewritten(whole, (lines) => lines.map((line) => line.replace('"new":"6"', '"new":"7"'))),
+    1,
+  );
+
+  const { ours, theirs } = verifyBoth(cluster, job, 0);
+  const named = (which: (w: Job["writes"][number]) => boolean) =>
+    (ours.jobs[0] as Job).writes.filter(which).map((w) => Buffer.from(w.record, "hex").toString());
+  const { job: told, unproved_elsewhere = [], unproved_old = [] } = theirs.job_writes;
+  assert.deepEqual([ours.jobs[0].ending, named(() => true).length], [told.ending, 4]);
+  assert.deepEqual([named((w) => w.elsewhere), named((w) => !w.oldProved)], [unproved_elsewhere, unproved_old]);
+  writeFileSync(`${job}.edited`, readFileSync(job, "utf8").replace('"ending":"done"', '"ending":"failed"'));
+  verifyBoth(cluster, `${job}.edited`, 1);
+
+  const peeked = verifyBoth(cluster, peek, 0);
+  assert.deepEqual([peeked.ours.peek.value, peeked.ours.peek.version], [hex(Buffer.from("6")), "5"]);
+  assert.deepEqual([peeked.theirs.peek.value, peeked.theirs.peek.version], ["6", 5]);
+  bothRefuseAltered(cluster, peek);
 });

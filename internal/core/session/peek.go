@@ -1,11 +1,14 @@
 package session
 
-import "github.com/lockledger/lockledger/internal/protocol/wire"
+import (
+	"github.com/lockledger/lockledger/internal/base/sig"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
+)
 
 // Seer is the watcher of a Peek. It is shown the certified sight before it hears Ended.
-type Seer interface{ Saw(wire.Sight) }
+type Seer interface{ Saw(wire.Sight, Source) }
 
-func (r *Request) sighted(it *wire.Item) (*Request, error) {
+func (r *Request) sighted(it Certified) (*Request, error) {
 	seer, peeks := r.Watcher.(Seer)
 	if !peeks || r.Op.Verb != wire.Peek || r.answer != 0 {
 		return nil, ErrUnasked
@@ -18,7 +21,13 @@ func (r *Request) sighted(it *wire.Item) (*Request, error) {
 		return nil, ErrNotAsked
 	}
 	if r.answer = wire.Done; !r.finished {
-		seer.Saw(sight)
+		seer.Saw(sight, it.Source)
 	}
 	return r, nil
+}
+
+// ProvePeek is for the source of a sight.
+func (s Source) ProvePeek(cluster sig.Hash) *wire.PeekProof {
+	shown := new(Prover).show(s)
+	return wire.NewPeekProof(cluster, &wire.Leaf{Item: shown.Item, Path: shown.Path}, shown.Place)
 }

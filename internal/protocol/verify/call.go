@@ -27,8 +27,9 @@ type Call struct {
 	Tickets []Ticket
 	// Result is what an Apply's plan gives for the granted values.
 	Result job.Result
-	// Sight is what a Peek has found.
-	Sight wire.Sight
+	// Sight is what a Peek has found, and Sighted proves it.
+	Sight   wire.Sight
+	Sighted Seen
 	// About has the ids of which an answer is about one.
 	About []wire.Claim
 

@@ -3,8 +3,25 @@ package verify
 import (
 	"slices"
 
+	"github.com/lockledger/lockledger/internal/base/codec"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
+
+// Peek checks the bytes of a peek's proof offline.
+func Peek(f *cluster.File, b []byte) (*wire.PeekProof, error) {
+	p := new(wire.PeekProof)
+	if err := codec.Decode(b, p); err != nil {
+		return nil, err
+	} else if p.Cluster != f.ID {
+		return nil, ErrCluster
+	} else if _, err := FileAt(f, p.Header.Epoch); err != nil {
+		return nil, err // before its hashes, which other rules may make in another way
+	} else if err := placed(&p.Place, p.Path.Root(p.Sight.Hash())); err != nil {
+		return nil, err
+	}
+	return p, Certificate(f, p.Header.Shard, p.Header.Position(f.ID), &p.Certificate)
+}
 
 // checkPeek is Check for a Peek. The proof's last sight counts, unless its pin's home may have decided before the call began.
 func (c *Call) checkPeek(t *Trust, proof []byte) (wire.Answer, error) {
@@ -20,7 +37,7 @@ func (c *Call) checkPeek(t *Trust, proof []byte) (wire.Answer, error) {
 	}
 	if len(sights) > 0 {
 		if last := sights[len(sights)-1]; c.stands(last, sights) {
-			c.Sight = last.Sight()
+			c.Sight, c.Sighted = last.Sight(), last
 			return wire.Done, nil
 		}
 	}

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"github.com/lockledger/lockledger/internal/base/codec"
+	"github.com/lockledger/lockledger/internal/base/merkle"
 	"github.com/lockledger/lockledger/internal/base/sig"
 )
 
@@ -69,4 +70,33 @@ func readSight(checked []byte) (s Sight) {
 // Sight adds a sight, given the hash of its content.
 func (w *PartWriter) Sight(s *Sight, content [32]byte) {
 	w.buf, w.leaves = codec.Append(w.buf, s), append(w.leaves, s.hashWith(content))
+}
+
+// PeekMagic starts a PeekProof, and names its format version.
+const PeekMagic = "lockledger/2/peek\n"
+
+// PeekProof shows an outsider a sight. Its header lacks the leader's signature, which the witnesses have checked.
+type PeekProof struct {
+	Cluster sig.Hash
+	Sight
+	Path merkle.WidePath // to the root of its part's items
+	Place
+}
+
+// NewPeekProof takes a leaf that is a sight.
+func NewPeekProof(cluster sig.Hash, l *Leaf, at Place) *PeekProof {
+	at.Header.Signature = sig.Signature{}
+	return &PeekProof{cluster, l.Sight(), l.Path, at}
+}
+
+// Code implements codec.Format.
+func (p *PeekProof) Code(c *codec.Coder) {
+	magic := []byte(PeekMagic)
+	c.Fixed(magic)
+	c.Require(string(magic) == PeekMagic, "not a peek's proof of format 2")
+	c.Fixed(p.Cluster[:])
+	p.Sight.Code(c)
+	CodeWidePath(c, &p.Path)
+	p.Place.Code(c)
+	c.Require(p.Header.Signature == sig.Signature{}, "a header with a signature")
 }

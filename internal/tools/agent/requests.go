@@ -95,8 +95,8 @@ func (c *call) check() error {
 			}
 		}
 	case stream.Get:
-		if c.Has(stream.Peek) && (len(c.Locks) != 1 || c.Has(stream.ProofFile)) {
-			return fmt.Errorf("%w: a peek takes one name, and has no proof", lockledger.ErrInvalid)
+		if c.Has(stream.Peek) && len(c.Locks) != 1 {
+			return fmt.Errorf("%w: a peek takes one name", lockledger.ErrInvalid)
 		}
 	case stream.CallOff:
 		if len(c.IDs) != 1 {
