@@ -291,14 +291,16 @@ func TestACheckFindsABookThatIsNotTheLogs(t *testing.T) {
 		"another time than the log": func(_ *scribe, step *follow.Step) {
 			step.When = follow.When{Earliest: time.Unix(1, 0), Latest: time.Unix(1, 0)}
 		},
-		"does not list its pages": func(s *scribe, _ *follow.Step) { s.entries = nil },
+		"does not list its pages": func(s *scribe, _ *follow.Step) { s.collect(-1); s.entries = nil },
 	} {
 		a, writer := b.archive(), new(scribe)
 		_, err := follow.Scope{File: b.File, Archive: a, Begin: writer.attach}.Steps(t.Context(), 0, func(step *follow.Step) error {
 			forge(writer, step)
 			return writer.add(step)
 		})
-		check(t, errors.Join(err, shelfOf(a, 0).save(writer.take())))
+		d, unproved := writer.take()
+		check(t, errors.Join(err, unproved))
+		check(t, shelfOf(a, 0).save(&d.footer, d.content()))
 		if _, err := Check(t.Context(), a); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("the check gives %v, and not %q", err, want)
 		}

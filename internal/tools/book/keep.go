@@ -1,12 +1,15 @@
 package book
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -169,15 +172,20 @@ func (s *shardKeeper) write(ctx context.Context) (more bool, _ error) {
 	}
 	replay := follow.NewReplay(ctx, a.File(), s.shard, s.ledger, source)
 	defer replay.Close()
+	var saving errgroup.Group // beside the replay, one volume at a time
+	cut := func() error {
+		d, err := s.scribe.take()
+		if err = errors.Join(err, saving.Wait()); err == nil && d != nil {
+			saving.Go(func() error { return s.save(a, d) })
+		}
+		return err
+	}
 	for err == nil && s.ledger.Tip().Index < run.Last {
 		if err = s.step(replay); err == nil && len(s.scribe.pages) >= volumeSize {
-			err = s.save(a)
+			err = cut()
 		}
 	}
-	if s.scribe.err != nil { // its last batch is not whole
-		return false, err
-	}
-	return true, errors.Join(err, s.save(a))
+	return true, cmp.Or(err, cut(), saving.Wait())
 }
 
 func (s *shardKeeper) step(replay *follow.Replay) error {
@@ -188,11 +196,8 @@ func (s *shardKeeper) step(replay *follow.Replay) error {
 	return s.scribe.add(step)
 }
 
-func (s *shardKeeper) save(a *archive.Archive) error {
-	f, content := s.scribe.take()
-	if f == nil {
-		return nil
-	} else if err := shelfOf(a, s.shard).save(f, content); err != nil {
+func (s *shardKeeper) save(a *archive.Archive, d *draft) error {
+	if err := shelfOf(a, s.shard).save(&d.footer, d.content()); err != nil {
 		return err
 	}
 	select {
@@ -202,7 +207,7 @@ func (s *shardKeeper) save(a *archive.Archive) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	close(s.grown)
-	s.done, s.time, s.grown = f.Last, time.Unix(0, f.end), make(chan struct{})
+	s.done, s.time, s.grown = d.Last, time.Unix(0, d.end), make(chan struct{})
 	return nil
 }
 

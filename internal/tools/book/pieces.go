@@ -251,10 +251,11 @@ func (r *Reader) replay(ctx context.Context, p piece, s search) (made []*volume,
 	}
 	writer, whole := &scribe{wanted: s.keys, from: p.First}, []byte(nil)
 	take := func() error {
-		f, content := writer.take()
+		f, err := writer.take()
 		if f == nil {
-			return nil
+			return err
 		}
+		content := f.content()
 		v, err := readVolume("a replay", bytes.NewReader(content), int64(len(content)))
 		if made = append(made, v); f.Batches == p.Batches {
 			whole = content

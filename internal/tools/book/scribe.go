@@ -3,21 +3,22 @@ package book
 import (
 	"bytes"
 	"cmp"
-	"errors"
-	"fmt"
 	"maps"
 	"slices"
 
-	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	"github.com/lockledger/lockledger/internal/protocol/books"
 	"github.com/lockledger/lockledger/internal/protocol/feed"
+	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 	"github.com/lockledger/lockledger/internal/tools/follow"
 )
 
 // This file makes volumes from a replay. The commits are those of the change feed, and their entries are in the batch's parts.
+
+// The replay waits once the sheets that are being printed have so many bytes.
+const mostInPrint = 16 << 20
 
 // scribe is the Recorder of one ledger.
 type scribe struct {
@@ -34,11 +35,11 @@ type scribe struct {
 	settled   *books.Seal
 	unsettled []wire.Header
 	open      map[feed.Digest]pin
-	parts     parts
+	sheets    []*sheet // that are being printed
+	weight    int      // of those
 	footer    footer
 	pages     []byte
 	entries   []entry
-	scratch   []byte
 	err       error
 }
 
@@ -112,76 +113,119 @@ func whenOf(step *follow.Step) books.When {
 
 // Add implements ledger.Recorder.
 func (s *scribe) Add(d *feed.Draft) {
-	s.parts.reset()
-	var p page
-	size := 0
+	next := &sheet{header: s.step.Header}
 	for i := range d.Fill(&s.batch).Steps {
 		step := &s.batch.Steps[i]
 		s.notePin(step, s.step.Earliest.UnixNano())
-		m := s.commitOf(step)
-		if m == nil {
-			continue
-		} else if s.instead != nil {
-			s.instead(m)
-			continue
-		}
-		for key := range m.keys {
-			s.entries = append(s.entries, entry{hashOf(key), int64(len(s.pages))})
-		}
-		start := len(s.scratch)
-		s.scratch = codec.Append(s.scratch, m)
-		if p.commits, size = append(p.commits, s.scratch[start:]), size+len(s.scratch)-start; size >= pageSize {
-			s.addPage(&p)
-			size = 0
+		if m := s.commitOf(step); m != nil {
+			next.commits, next.weight = append(next.commits, m), next.weight+len(step.Writes)
 		}
 	}
-	if size > 0 {
-		s.addPage(&p)
+	if len(next.commits) == 0 {
+		return
+	}
+	s.copyParts(next)
+	if s.instead != nil {
+		s.handOver(next)
+		return
+	}
+	next.heading, next.done = s.heading(), make(chan struct{})
+	s.sheets, s.weight = append(s.sheets, next), s.weight+next.weight
+	go next.print()
+	s.collect(mostInPrint)
+}
+
+func (s *scribe) handOver(next *sheet) {
+	d := desks.Get().(*desk)
+	defer desks.Put(d)
+	if s.err = cmp.Or(s.err, next.prove(d)); s.err == nil {
+		for _, m := range next.commits {
+			s.instead(m)
+		}
 	}
 }
 
-func (s *scribe) addPage(p *page) {
-	if p.heading == nil {
-		h := heading{when: whenOf(s.step)}
-		h.seal.Headers, h.seal.Certificate = s.step.Stretch.Certify(s.step.Offset)
-		for i := range h.seal.Headers {
-			h.seal.Headers[i].Signature = sig.Signature{}
+// collect takes the pages of the oldest sheets that are done, and waits until the others weigh no more than so much.
+func (s *scribe) collect(most int) {
+	for ; len(s.sheets) > 0; s.sheets[0], s.sheets = nil, s.sheets[1:] {
+		first := s.sheets[0]
+		select {
+		case <-first.done:
+		default:
+			if s.weight <= most {
+				return
+			}
+			<-first.done
 		}
-		if !h.seal.IsOwn() {
-			h.seal.Earlier = s.settled
+		for _, e := range first.entries {
+			s.entries = append(s.entries, entry{e.hash, e.page + int64(len(s.pages))})
 		}
-		p.heading = codec.Append(nil, &h)
+		s.pages, s.weight, s.err = append(s.pages, first.pages...), s.weight-first.weight, cmp.Or(s.err, first.err)
 	}
-	start := len(s.scratch)
-	s.scratch = codec.Append(s.scratch, p)
-	s.pages = appendPage(s.pages, s.scratch[start:])
-	p.commits, s.scratch = p.commits[:0], s.scratch[:0]
+}
+
+func (s *scribe) heading() heading {
+	h := heading{when: whenOf(s.step)}
+	h.seal.Headers, h.seal.Certificate = s.step.Stretch.Certify(s.step.Offset)
+	for i := range h.seal.Headers {
+		h.seal.Headers[i].Signature = sig.Signature{}
+	}
+	if !h.seal.IsOwn() {
+		h.seal.Earlier = s.settled
+	}
+	return h
+}
+
+func (s *scribe) copyParts(to *sheet) {
+	writers, r := map[sig.PublicKey]bool{}, s.step.Result
+	for _, m := range to.commits {
+		writers[m.key] = true
+	}
+	for i := range r.Parts {
+		if p := &r.Parts[i]; writers[p.Key] {
+			last := p.Unacked[len(p.Unacked)-1]
+			to.parts = append(to.parts, sentPart{last.AppendRange(nil, 0, last.Size()), books.Place{Stamp: p.Stamp, Path: r.Tree.Path(i)}})
+			to.weight += last.Size()
+		}
+	}
 }
 
 // commitOf returns nil for a step that is not to be kept.
 func (s *scribe) commitOf(step *feed.Step) *commit {
-	m := &commit{pinned: step.Kind == feed.Unpinned, key: step.Key}
-	if m.pinned {
-		m.since = s.open[step.Legs[0].ID].since
+	pinned, since := step.Kind == feed.Unpinned, int64(0)
+	if pinned {
+		since = s.open[step.Legs[0].ID].since
 		delete(s.open, step.Legs[0].ID)
 	}
-	if s.step.Header.Index < s.from || step.Kind != feed.Commit && !m.pinned || m.pinned && len(step.Writes) == 0 || !s.wants(step) {
+	if s.step.Header.Index < s.from || step.Kind != feed.Commit && !pinned || pinned && len(step.Writes) == 0 || !s.wants(step) {
 		return nil
 	}
+	m := &commit{pinned: pinned, since: since, key: step.Key}
 	for _, leg := range step.Legs {
 		m.legs = append(m.legs, leg.ID)
 	}
-	for w := range step.Writes.All {
-		proved, place, err := s.prove(step.Key, w)
-		if err != nil {
-			s.err = cmp.Or(s.err, fmt.Errorf("batch %d of shard %d, the write to %q: %w", s.step.Header.Index, s.step.Header.Shard, w.Name, err))
-			return nil
+	for w := range slices.Clone(step.Writes).All {
+		if wire.IsOnce(w.Name) {
+			w.Old, w.New = nil, s.valueOfID(w)
 		}
-		if m.writes = append(m.writes, proved); len(m.writes) == 1 {
-			m.place = books.Place{Stamp: s.step.Result.Parts[place].Stamp, Path: s.step.Result.Tree.Path(place)}
-		}
+		m.writes = append(m.writes, books.Write{Name: w.Name, Old: w.Old, New: w.New, Entry: wire.Entry{After: lock.Summary{Version: w.Version}}})
 	}
 	return m
+}
+
+// valueOfID makes up for the feed, which has no memos. The ledger has zeros if an altered client has written something else than a memo.
+func (s *scribe) valueOfID(w feed.Write) []byte {
+	memo, _ := s.step.Ledger.Memo(w.Name)
+	if memo == (wire.Memo{}) {
+		for _, e := range s.step.Ledger.Steps(w.Name) {
+			if e.Kind.Writes() && e.After.Version == w.Version && e.HasValue {
+				return append([]byte{}, e.Value...)
+			} else if e.Kind.Writes() && e.After.Version == w.Version {
+				return nil
+			}
+		}
+	}
+	return memo[:]
 }
 
 func (s *scribe) wants(step *feed.Step) bool {
@@ -196,101 +240,30 @@ func (s *scribe) wants(step *feed.Step) bool {
 	return slices.ContainsFunc(step.Legs, func(leg feed.Leg) bool { return s.wanted[string(leg.ID[:])] })
 }
 
-// prove finds a write's entry, and the part that has it.
-func (s *scribe) prove(key sig.PublicKey, w feed.Write) (_ books.Write, part int, _ error) {
-	if err := s.parts.parse(s.step.Result, key); err != nil {
-		return books.Write{}, 0, err
-	}
-	if wire.IsOnce(w.Name) { // the feed has no memos
-		memo, _ := s.step.Ledger.Memo(w.Name)
-		w.Old, w.New = nil, memo[:]
-	}
-	at, found := s.parts.writes[written{books.ContentOf(w.Name, w.New), w.Version}]
-	if !found && wire.IsOnce(w.Name) { // as when an altered client has written something else than a memo
-		for _, e := range s.step.Ledger.Steps(w.Name) {
-			if e.Kind.Writes() && e.After.Version == w.Version {
-				if w.New = nil; e.HasValue {
-					w.New = append([]byte{}, e.Value...)
-				}
-				at, found = s.parts.writes[written{e.After.Content, w.Version}]
-			}
-		}
-	}
-	if !found {
-		return books.Write{}, 0, errNoEntry
-	}
-	proved := books.Write{Name: w.Name, Old: w.Old, New: w.New, Entry: *at.entry, Path: at.parsed.Path(at.item)}
-	proved.Entry.After.Content = [32]byte{}
-	return proved, at.part, nil
+// draft is a volume whose table has yet to be made.
+type draft struct {
+	footer
+	pages   []byte
+	entries []entry
+	open    pins
 }
 
-var errNoEntry = errors.New("no part has its entry")
-
-// parts has the entries of one batch's writes, for the clients whose parts have been parsed.
-type parts struct {
-	byKey  map[sig.PublicKey][]int // those that have not
-	writes map[written]located
-	parsed []*wire.Part
-	used   int
-}
-
-type written struct {
-	content [32]byte
-	version uint64
-}
-
-type located struct {
-	part, item int
-	parsed     *wire.Part
-	entry      *wire.Entry
-}
-
-func (p *parts) reset() {
-	p.byKey, p.used = nil, 0
-	clear(p.writes)
-}
-
-func (p *parts) parse(r *ledger.Result, key sig.PublicKey) error {
-	if p.writes == nil {
-		p.writes = map[written]located{}
+// take returns the batches since the last, or nil if there are none.
+func (s *scribe) take() (*draft, error) {
+	if s.collect(-1); s.err != nil || s.footer.First == 0 {
+		return nil, s.err
 	}
-	if p.byKey == nil {
-		p.byKey = map[sig.PublicKey][]int{}
-		for i := range r.Parts {
-			p.byKey[r.Parts[i].Key] = append(p.byKey[r.Parts[i].Key], i)
-		}
-	}
-	for _, i := range p.byKey[key] {
-		if p.used == len(p.parsed) {
-			p.parsed = append(p.parsed, new(wire.Part))
-		}
-		parsed, unacked := p.parsed[p.used], r.Parts[i].Unacked
-		if err := parsed.Parse(unacked[len(unacked)-1].Bytes()); err != nil {
-			return err
-		}
-		p.used++
-		for item, it := range parsed.All {
-			if it.Answer == 0 && it.Kind.Writes() {
-				p.writes[written{it.After.Content, it.After.Version}] = located{i, item, parsed, &it.Entry}
-			}
-		}
-	}
-	delete(p.byKey, key)
-	return nil
+	d := &draft{s.footer, s.pages, s.entries, slices.SortedFunc(maps.Values(s.open), func(a, b pin) int { return bytes.Compare(a.leg[:], b.leg[:]) })}
+	s.footer, s.pages, s.entries = footer{}, make([]byte, 0, len(d.pages)*5/4), nil
+	return d, nil
 }
 
-// take returns the volume of the batches since the last, or nil if there are none.
-func (s *scribe) take() (*footer, []byte) {
-	f := s.footer
-	if f.First == 0 {
-		return nil, nil
-	}
-	slices.SortFunc(s.entries, entry.compare)
-	entries := slices.Compact(s.entries)
-	f.pageBytes, f.entries = int64(len(s.pages)), int64(len(entries))
-	open := slices.SortedFunc(maps.Values(s.open), func(a, b pin) int { return bytes.Compare(a.leg[:], b.leg[:]) })
-	out := bytes.NewBuffer(s.pages)
-	_ = finish(out, &f, slices.Values(entries), open) // a buffer takes all
-	s.footer, s.pages, s.entries = footer{}, nil, s.entries[:0]
-	return &f, out.Bytes()
+// content is the whole volume. It completes the footer.
+func (d *draft) content() []byte {
+	slices.SortFunc(d.entries, entry.compare)
+	entries := slices.Compact(d.entries)
+	d.footer.pageBytes, d.footer.entries = int64(len(d.pages)), int64(len(entries))
+	out := bytes.NewBuffer(d.pages)
+	_ = finish(out, &d.footer, slices.Values(entries), d.open) // a buffer takes all
+	return out.Bytes()
 }
