@@ -19,9 +19,10 @@ import (
 var feedWorkload = flag.String("feed-workload", "../workloads/harborline.json", "for BenchmarkFeed")
 
 // BenchmarkFeed runs a workload on a new cluster with no reader, with one of all records, with one that has
-// stopped, and with 25,000 watched names on 100 clients. For each phase it gives a transfer's p99, and how long after it was sent a probe's write reached the reader.
+// stopped, with 25,000 watched names on 100 clients, and with 1,000 narrow feeds on one client or on 100.
+// For each phase it gives a transfer's p99, and how long after it was sent a probe's write reached the reader.
 func BenchmarkFeed(b *testing.B) {
-	for _, reader := range []string{"none", "following", "stopped", "watching"} {
+	for _, reader := range []string{"none", "following", "stopped", "watching", "loops", "clients"} {
 		b.Run(reader, func(b *testing.B) {
 			c, err := up(b.TempDir(), "--archive-size", "0")
 			if err != nil {
@@ -39,6 +40,8 @@ func BenchmarkFeed(b *testing.B) {
 			beside.Go(func() { writeProbes(ctx, client) })
 			if reader == "watching" {
 				got.watch(ctx, b, c.profile(), &beside)
+			} else if clients := map[string]int{"loops": 1, "clients": 100}[reader]; clients > 0 {
+				got.loop(ctx, b, c.profile(), clients, &beside)
 			} else if reader != "none" {
 				beside.Go(func() { got.follow(ctx, b, client, reader == "stopped") })
 			}
@@ -109,6 +112,34 @@ func (f *followed) watch(ctx context.Context, b *testing.B, profile string, besi
 						b.Error(err)
 					}
 					f.note(w)
+				}
+			})
+		}
+	}
+}
+
+// loop spreads the feeds over some clients. Every hundredth is that of the probe, and each other is of one record.
+func (f *followed) loop(ctx context.Context, b *testing.B, profile string, clients int, beside *sync.WaitGroup) {
+	const feeds = 1000
+	f.lags = map[time.Time]time.Duration{}
+	for n := range clients {
+		client, err := lockledger.Open(ctx, profile)
+		if err != nil {
+			b.Fatal(err)
+		}
+		context.AfterFunc(ctx, func() { client.Close() })
+		for i := n * feeds / clients; i < (n+1)*feeds/clients; i++ {
+			name := fmt.Sprint("bench/", 300_000+i)
+			if i%100 == 0 {
+				name = "probe"
+			}
+			beside.Go(func() {
+				for commit, err := range client.Changes(ctx, name, "") {
+					if err == nil {
+						f.note(commit.Writes[0])
+					} else if ctx.Err() == nil {
+						b.Error(err)
+					}
 				}
 			})
 		}
