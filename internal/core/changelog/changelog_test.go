@@ -19,27 +19,31 @@ import (
 type witness struct {
 	core.Env
 	*Server
-	now   time.Duration
-	jobs  []func()
-	sent  []*wire.Changes
-	lasts []core.PageEnd
-	disk  [][]byte
+	now    time.Duration
+	jobs   []func()
+	sent   []*wire.Changes
+	sentTo []core.Peer
+	lasts  []core.PageEnd
+	disk   [][]byte
 
 	curtailed bool
 }
 
-func (w *witness) Today() int64                     { return int64(w.now) }
-func (w *witness) Now() time.Duration               { return w.now }
-func (w *witness) Curtailed(core.Peer) bool         { return w.curtailed }
-func (*witness) Tip() wire.Position                 { return wire.Position{} }
-func (*witness) Worked() uint64                     { return 0 }
-func (*witness) Good() bool                         { return true }
-func (*witness) Lags() bool                         { return false }
-func (*witness) Log() *slog.Logger                  { return slog.New(slog.DiscardHandler) }
-func (w *witness) Go(work, done func())             { w.jobs = append(w.jobs, work, done) }
-func (w *witness) Send(_ core.Peer, m wire.Message) { w.sent = append(w.sent, m.(*wire.Changes)) }
-func (*witness) ChangesSaved() uint64               { return 0 }
-func (*witness) SyncChanges() error                 { return nil }
+func (w *witness) Today() int64             { return int64(w.now) }
+func (w *witness) Now() time.Duration       { return w.now }
+func (w *witness) Curtailed(core.Peer) bool { return w.curtailed }
+func (*witness) Tip() wire.Position         { return wire.Position{} }
+func (*witness) Worked() uint64             { return 0 }
+func (*witness) Good() bool                 { return true }
+func (*witness) Lags() bool                 { return false }
+func (*witness) Log() *slog.Logger          { return slog.New(slog.DiscardHandler) }
+func (w *witness) Go(work, done func())     { w.jobs = append(w.jobs, work, done) }
+func (*witness) ChangesSaved() uint64       { return 0 }
+func (*witness) SyncChanges() error         { return nil }
+
+func (w *witness) Send(to core.Peer, m wire.Message) {
+	w.sent, w.sentTo = append(w.sent, m.(*wire.Changes)), append(w.sentTo, to)
+}
 
 func (w *witness) SaveChanges(last core.PageEnd, page []byte) error {
 	w.lasts, w.disk = append(w.lasts, last), append(w.disk, slices.Clone(page))
@@ -87,7 +91,7 @@ func (w *witness) commit(length int, names ...string) {
 
 // ask returns nil if the question waits.
 func (w *witness) ask(m wire.FetchChanges) *wire.Changes {
-	w.sent = nil
+	w.sent, w.now = nil, max(w.now, w.rested)
 	w.Receive(core.Peer{Role: cluster.Reader}, &m)
 	if w.run(); len(w.sent) == 0 {
 		return nil

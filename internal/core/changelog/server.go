@@ -19,6 +19,11 @@ const (
 	maxReaders = 1024
 	// One piece of work answers at most this many, which bounds the memory of their pages.
 	readersAtOnce = 16
+	// Readers are paced, so that no number of them takes the shard's time. Each answer is followed by a rest, and a longer one
+	// for each byte. Readers who find the witness resting wait, and then get more batches at once. See journal/many-readers.md.
+	restPerAnswer, restPerByte = time.Millisecond, 4 * time.Nanosecond
+	// So much rest can be taken beforehand. It lets a few readers have their answers at once, and many those of an idle shard.
+	restAhead = 200 * time.Millisecond
 )
 
 // View is what a Server can see of its witness.
@@ -45,6 +50,8 @@ type Server struct {
 	told    uint64 // the peers of a reader, at the page that began after this batch
 	readers []reader
 	served  uint64
+	rested  time.Duration // when it may answer again
+	sieve   sieve
 	long    *longPage // belongs to the work beside the core, while there is any
 }
 
@@ -71,7 +78,7 @@ type reader struct {
 
 // Attach gives the Server its place in a running witness, whose toPeers sends a message to the shard's other witnesses.
 func (s *Server) Attach(view View, env core.Env, toPeers func(wire.Message)) {
-	s.view, s.env, s.toPeers = view, env, toPeers
+	s.view, s.env, s.toPeers, s.sieve.room = view, env, toPeers, s.inMemory/4
 }
 
 // Status is how a witness stands with the change feed.
@@ -121,6 +128,10 @@ func (s *Server) Step() {
 	if !s.working && s.long != nil && s.view.Now() >= s.long.until {
 		s.long = nil
 	}
+	resting := s.working || s.view.Now() < s.rested
+	if len(s.readers) == 0 || resting && s.view.Now() < s.readers[0].giveUp {
+		return
+	}
 	var due []reader
 	s.readers = slices.DeleteFunc(s.readers, func(r reader) bool {
 		switch come := r.After.Batch < s.certified.Batch || r.After.Batch == s.certified.Batch && r.Kind == wire.FirstPage; {
@@ -128,7 +139,7 @@ func (s *Server) Step() {
 			s.env.Send(r.peer, access.Refusal(cluster.ErrExpired))
 		case s.view.Curtailed(r.peer): // its next question is judged afresh
 			s.env.Send(r.peer, s.answer(wire.NotYet))
-		case come && !s.working && len(due) < readersAtOnce:
+		case come && !resting && len(due) < readersAtOnce:
 			r.kept, r.answer = s.find(r.After.Batch, r.Step), s.answer(0)
 			due = append(due, r)
 		case s.view.Now() >= r.giveUp || !come && s.view.Lags():
@@ -154,6 +165,7 @@ func (s *Server) serve(readers []reader) {
 		s.working = false
 		for _, r := range readers {
 			s.served += uint64(len(r.answer.Page))
+			s.rested = max(s.rested, s.view.Now()-restAhead) + restPerAnswer + time.Duration(len(r.answer.Page))*restPerByte
 			s.env.Send(r.peer, r.answer)
 		}
 	})
@@ -172,7 +184,7 @@ func (s *Server) fill(r *reader) {
 		if kept == nil {
 			kept, end = s.store.ReadChanges(core.PageEnd{Batch: r.After.Batch + 1, Step: r.Step + 1})
 		}
-		if page, lack = r.cut(kept); lack == 0 {
+		if page, lack = r.cut(kept, &s.sieve, r.Step == 0 && end.Step == 0); lack == 0 {
 			r.answer.To = end.Step
 		}
 	}
@@ -183,9 +195,12 @@ func (s *Server) fill(r *reader) {
 	r.answer.Lack, r.answer.Page, r.answer.More = lack, slices.Clone(page[:min(len(page), perMessage)]), len(page) > perMessage
 }
 
-// cut makes the reader's page from the one that is kept.
-func (r *reader) cut(kept feed.Page) (page feed.Page, _ wire.PageLack) {
+// cut makes the reader's page from the one that is kept, which has whole batches or a section of one.
+func (r *reader) cut(kept feed.Page, known *sieve, whole bool) (page feed.Page, _ wire.PageLack) {
 	open := feed.Open{}
+	if first, _ := new(kept).Skip(); r.Kind == wire.NextPage && first.Batch < r.After.Batch {
+		kept.Cut(r.After.Batch - first.Batch)
+	}
 	for reached := false; !reached; {
 		var at feed.Mark
 		var err error
@@ -201,7 +216,7 @@ func (r *reader) cut(kept feed.Page) (page feed.Page, _ wire.PageLack) {
 			return page, wire.OtherHistory
 		}
 	}
-	if b, err := new(kept).Next(); err == nil && len(b.Steps) > 0 && b.Steps[0].Number-1 > r.Step { // an earlier section is gone
+	if kept.FirstStep() > r.Step+1 { // an earlier section is gone
 		return nil, wire.NotKept
 	}
 	if feed.AsksForAll(r.Prefix, r.peer.Rights) {
@@ -212,6 +227,11 @@ func (r *reader) cut(kept feed.Page) (page feed.Page, _ wire.PageLack) {
 	}
 	if r.Kind == wire.FirstPage {
 		page.Add(open.After(feed.Mark(r.After)).Under(r.Prefix, r.peer.Rights))
+	}
+	for whole && len(kept) > 0 {
+		if known.add(&page, kept.Cut(1), r.Prefix, r.peer.Rights) != nil {
+			return nil, wire.NotKept
+		}
 	}
 	for len(kept) > 0 {
 		b, err := kept.Next()

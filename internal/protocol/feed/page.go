@@ -54,6 +54,32 @@ func (p *Page) Skip() (at Mark, _ error) {
 	return at, c.Err()
 }
 
+// FirstStep returns the number of the first batch's first step, or zero. It reads no further.
+func (p Page) FirstStep() (number uint32) {
+	var b Batch
+	var steps uint32
+	c := codec.Reader(p.take())
+	b.Mark.Code(&c)
+	codec.List(&c, &b.Cites, (*Cite).Code)
+	if codec.U32(&c, &steps); steps > 0 {
+		codec.U32(&c, &number)
+	}
+	return number
+}
+
+// Cut takes so many batches off the page without reading them, or all if it has fewer.
+func (p *Page) Cut(batches uint64) (first Page) {
+	end := 0
+	for ; batches > 0 && end+4 <= len(*p); batches-- {
+		end += 4 + int(binary.BigEndian.Uint32((*p)[end:]))
+	}
+	if batches > 0 || end > len(*p) {
+		end = len(*p)
+	}
+	first, *p = (*p)[:end:end], (*p)[end:]
+	return first
+}
+
 // Follow is Skip that also moves open on by the batch.
 func (p *Page) Follow(open Open) (Mark, error) {
 	b, err := p.Next()
