@@ -132,6 +132,8 @@ func (f *followed) loop(ctx context.Context, b *testing.B, profile string, clien
 			name := fmt.Sprint("bench/", 300_000+i)
 			if i%100 == 0 {
 				name = "probe"
+			} else if i == 1 {
+				name = "bench/0" // the hottest, whose first transfer shows when the phases begin
 			}
 			beside.Go(func() {
 				for commit, err := range client.Changes(ctx, name, "") {

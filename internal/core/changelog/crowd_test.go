@@ -79,3 +79,23 @@ func TestNoCrowdOfReadersGetsMoreThanItsShareOfAnswers(t *testing.T) {
 		}
 	}
 }
+
+func TestANarrowReaderGetsManyPagesInOneAnswer(t *testing.T) {
+	w := start()
+	w.ask(wire.FetchChanges{})
+	for n := range 60 { // pages on the disk, and then in memory
+		w.commit(200, []string{"mine", "other"}[min(n%59, 1)])
+		w.run()
+	}
+	m := after(0)
+	m.Prefix, w.perPage = []byte("mine"), 1<<20
+	batches, err := feed.Page(w.ask(m).Page).Batches()
+	if err != nil || len(batches) < 59 || len(batches[0].Steps) != 1 {
+		t.Fatalf("it gets %d batches (%v)", len(batches), err)
+	}
+	for i, b := range batches {
+		if b.Batch != uint64(i+1) {
+			t.Fatalf("batch %d is in place %d", b.Batch, i)
+		}
+	}
+}

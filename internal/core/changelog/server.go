@@ -19,9 +19,11 @@ const (
 	maxReaders = 1024
 	// One piece of work answers at most this many, which bounds the memory of their pages.
 	readersAtOnce = 16
-	// Readers are paced, so that no number of them takes the shard's time. Each answer is followed by a rest, and a longer one
-	// for each byte. Readers who find the witness resting wait, and then get more batches at once. See journal/many-readers.md.
-	restPerAnswer, restPerByte = time.Millisecond, 4 * time.Nanosecond
+	// One answer has what a reader needs of so many pages at most.
+	pagesAtOnce = 16
+	// Readers are paced, so that no number of them takes the shard's time. Each answer is followed by a rest, and a longer one for each byte
+	// that was read, decoded or sent for it. Readers who find the witness resting wait, and then get more batches at once. See journal/many-readers.md.
+	restPerAnswer, restPerByte = time.Millisecond, 2 * time.Nanosecond
 	// So much rest can be taken beforehand. It lets a few readers have their answers at once, and many those of an idle shard.
 	restAhead = 200 * time.Millisecond
 )
@@ -73,12 +75,13 @@ type reader struct {
 	peer   core.Peer
 	giveUp time.Duration
 	kept   page // if it is in memory
+	worked int  // bytes
 	answer *wire.Changes
 }
 
 // Attach gives the Server its place in a running witness, whose toPeers sends a message to the shard's other witnesses.
 func (s *Server) Attach(view View, env core.Env, toPeers func(wire.Message)) {
-	s.view, s.env, s.toPeers, s.sieve.room = view, env, toPeers, s.inMemory/4
+	s.view, s.env, s.toPeers, s.sieve.room = view, env, toPeers, s.inMemory/2
 }
 
 // Status is how a witness stands with the change feed.
@@ -128,6 +131,9 @@ func (s *Server) Step() {
 	if !s.working && s.long != nil && s.view.Now() >= s.long.until {
 		s.long = nil
 	}
+	if !s.working && s.view.Now() >= s.rested+restAhead+readerPatience { // the readers have gone
+		s.sieve = sieve{room: s.sieve.room}
+	}
 	resting := s.working || s.view.Now() < s.rested
 	if len(s.readers) == 0 || resting && s.view.Now() < s.readers[0].giveUp {
 		return
@@ -156,16 +162,17 @@ func (s *Server) Step() {
 
 func (s *Server) serve(readers []reader) {
 	s.working = true
+	recent := slices.Concat(s.unsaved, s.pages)
 	s.env.Go(func() {
 		for i := range readers {
-			s.fill(&readers[i])
-			readers[i].kept = page{}
+			s.fill(&readers[i], recent)
+			readers[i].kept, readers[i].worked, s.sieve.worked = page{}, s.sieve.worked, 0
 		}
 	}, func() {
 		s.working = false
 		for _, r := range readers {
 			s.served += uint64(len(r.answer.Page))
-			s.rested = max(s.rested, s.view.Now()-restAhead) + restPerAnswer + time.Duration(len(r.answer.Page))*restPerByte
+			s.rested = max(s.rested, s.view.Now()-restAhead) + restPerAnswer + time.Duration(r.worked+len(r.answer.Page))*restPerByte
 			s.env.Send(r.peer, r.answer)
 		}
 	})
@@ -173,7 +180,7 @@ func (s *Server) serve(readers []reader) {
 
 // fill gives the answer as much of its page as one message holds. The answer keeps none of the rest,
 // since a link limits what waits for a slow reader by the messages' sizes.
-func (s *Server) fill(r *reader) {
+func (s *Server) fill(r *reader, recent []page) {
 	const perMessage = 4 * core.ChangesPerPage
 	var page feed.Page
 	var lack wire.PageLack
@@ -182,10 +189,12 @@ func (s *Server) fill(r *reader) {
 	} else {
 		kept, end := r.kept.encoded(), r.kept.end()
 		if kept == nil {
-			kept, end = s.store.ReadChanges(core.PageEnd{Batch: r.After.Batch + 1, Step: r.Step + 1})
+			kept, end = s.sieve.read(s.store, r.After.Batch, r.Step)
 		}
 		if page, lack = r.cut(kept, &s.sieve, r.Step == 0 && end.Step == 0); lack == 0 {
-			r.answer.To = end.Step
+			if r.answer.To = end.Step; end.Step == 0 && r.Offset == 0 {
+				page = s.extend(r, page, end.Batch, recent)
+			}
 		}
 	}
 	if len(page) > perMessage {
@@ -193,6 +202,28 @@ func (s *Server) fill(r *reader) {
 	}
 	page = page[min(int(r.Offset), len(page)):]
 	r.answer.Lack, r.answer.Page, r.answer.More = lack, slices.Clone(page[:min(len(page), perMessage)]), len(page) > perMessage
+}
+
+// extend adds the next pages to a short answer. A reader that waits its turn could otherwise get no more than a page in each.
+func (s *Server) extend(r *reader, answer feed.Page, after uint64, recent []page) feed.Page {
+	for n := 1; n < pagesAtOnce && len(answer) < s.perPage/4 && after < r.answer.Certified.Batch; n++ {
+		var kept feed.Page
+		var end core.PageEnd
+		if i := slices.IndexFunc(recent, func(p page) bool { return p.goesOnFrom(after, 0) }); i < 0 {
+			kept, end = s.sieve.read(s.store, after, 0)
+		} else if recent[i].section == nil {
+			kept, end = recent[i].bytes, recent[i].end()
+		}
+		if head, err := kept.Skip(); err != nil || head.Batch != after || end.Step != 0 || len(kept) > 2*s.perPage || kept.FirstStep() > 1 {
+			break
+		}
+		more := slices.Clip(answer) // which may be a kept page itself
+		if s.sieve.addAll(&more, kept, r.Prefix, r.peer.Rights) != nil {
+			break
+		}
+		answer, after = more, end.Batch
+	}
+	return answer
 }
 
 // cut makes the reader's page from the one that is kept, which has whole batches or a section of one.
@@ -228,11 +259,12 @@ func (r *reader) cut(kept feed.Page, known *sieve, whole bool) (page feed.Page, 
 	if r.Kind == wire.FirstPage {
 		page.Add(open.After(feed.Mark(r.After)).Under(r.Prefix, r.peer.Rights))
 	}
-	for whole && len(kept) > 0 {
-		if known.add(&page, kept.Cut(1), r.Prefix, r.peer.Rights) != nil {
-			return nil, wire.NotKept
-		}
+	if whole && known.addAll(&page, kept, r.Prefix, r.peer.Rights) != nil {
+		return nil, wire.NotKept
+	} else if whole {
+		return page, 0
 	}
+	known.worked += len(kept)
 	for len(kept) > 0 {
 		b, err := kept.Next()
 		if err != nil {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/feed"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -15,6 +16,34 @@ import (
 type sieve struct {
 	batches    map[feed.Mark]*sifted
 	size, room int
+	// fromDisk has the pages that were read last, as readers who have fallen behind together all want the same.
+	fromDisk []page
+	worked   int // bytes that were read or decoded
+}
+
+// read returns the saved page that goes on from a batch and a step, or nil.
+func (s *sieve) read(store core.ChangeStore, after uint64, step uint32) (feed.Page, core.PageEnd) {
+	if i := slices.IndexFunc(s.fromDisk, func(p page) bool { return step == 0 && p.goesOnFrom(after, 0) }); i >= 0 {
+		return s.fromDisk[i].bytes, s.fromDisk[i].end()
+	}
+	saved, end := store.ReadChanges(core.PageEnd{Batch: after + 1, Step: step + 1})
+	s.worked += len(saved)
+	batches := feed.Page(saved)
+	if head, err := batches.Skip(); err == nil && end.Step == 0 && batches.FirstStep() <= 1 { // no section
+		s.fromDisk = append(s.fromDisk, page{after: head.Batch, last: end.Batch, bytes: saved})
+	}
+	for size(s.fromDisk) > 2*s.room {
+		s.fromDisk = slices.Delete(s.fromDisk, 0, 1)
+	}
+	return saved, end
+}
+
+// addAll appends what a reader needs of a page's batches, which must be whole.
+func (s *sieve) addAll(to *feed.Page, batches feed.Page, prefix []byte, rights cluster.Rights) (err error) {
+	for err == nil && len(batches) > 0 {
+		err = s.add(to, batches.Cut(1), prefix, rights)
+	}
+	return err
 }
 
 type sifted struct {
@@ -24,7 +53,6 @@ type sifted struct {
 	hasIDs bool
 }
 
-// add appends what a reader needs of a whole batch, which is a page of its own.
 func (s *sieve) add(to *feed.Page, batch feed.Page, prefix []byte, rights cluster.Rights) error {
 	if len(prefix) > 0 && string(prefix) != feed.Readable {
 		known, err := s.sift(batch)
@@ -37,6 +65,7 @@ func (s *sieve) add(to *feed.Page, batch feed.Page, prefix []byte, rights cluste
 			return nil
 		}
 	}
+	s.worked += len(batch)
 	b, err := batch.Next()
 	if err == nil {
 		to.Add(b.Under(prefix, rights))
@@ -49,6 +78,7 @@ func (s *sieve) sift(batch feed.Page) (*sifted, error) {
 	if known := s.batches[mark]; known != nil {
 		return known, nil
 	}
+	s.worked += len(batch)
 	b, err := batch.Next()
 	if err != nil {
 		return nil, err
