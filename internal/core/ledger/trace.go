@@ -22,22 +22,36 @@ type Step struct {
 // Steps returns the entries of the batch that was applied last, those of one record or, without a name, all.
 // Each record's are in order.
 func (l *Ledger) Steps(name []byte) []Step {
-	steps, _ := l.trace(name)
+	steps, _ := l.trace(func(at slot) bool { return name == nil || bytes.Equal(l.table.name(l.table.at(at)), name) })
+	return steps
+}
+
+// WaitersSteps is Steps for fewer records, among which are all that have a step of a ticket that has queued. It reads no other record.
+func (l *Ledger) WaitersSteps() []Step {
+	contested := map[slot]bool{}
+	if n := len(l.journals); n > 0 {
+		for u := range l.journals[n-1].backward {
+			if u.claim != nil {
+				contested[u.slot] = true
+			}
+		}
+	}
+	steps, _ := l.trace(func(at slot) bool { return contested[at] })
 	return steps
 }
 
 // trace also returns each record's last entry before the batch.
-func (l *Ledger) trace(name []byte) (steps []Step, before map[*record]Step) {
+func (l *Ledger) trace(wanted func(slot) bool) (steps []Step, before map[*record]Step) {
 	l.assertIdle()
 	if len(l.journals) == 0 {
 		return nil, nil
 	}
 	before = map[*record]Step{}
 	for u, replaced := range l.journals[len(l.journals)-1].backward {
-		r := l.table.at(u.slot)
-		if name != nil && !bytes.Equal(l.table.name(r), name) {
+		if !wanted(u.slot) {
 			continue
 		}
+		r := l.table.at(u.slot)
 		step, known := before[r]
 		if !known {
 			step = Step{Entry: r.last.Unpack(), Content: l.content(r)}
@@ -56,7 +70,7 @@ func (l *Ledger) trace(name []byte) (steps []Step, before map[*record]Step) {
 // Predecessors yields every entry that a contested grant of the batch which was
 // applied last could follow, by the rules or up to another node's first breach of them.
 func (l *Ledger) Predecessors(yield func(Step) bool) {
-	steps, before := l.trace(nil)
+	steps, before := l.trace(func(slot) bool { return true })
 	for r := range l.Locked {
 		steps = append(steps, Step{Entry: r.Entry, Content: r.Content})
 	}

@@ -147,6 +147,7 @@ func (m *meter) handOver() {
 			m.long[id] = r.long
 		}
 		h := handover{request: *r, set: r.file.Set(), author: s.author, link: s.link, waits: m.queued[id.ref] == r, leads: s.leads[lead{r.op, id.end}] == r}
+		h.batch = new(*r.batch) // which others share, and coding sets
 		h.left, h.replies = r.moved(), slices.DeleteFunc(slices.Clone(s.replies), func(p reply) bool { return p.request != r })
 		if b := r.bundle; b != nil {
 			h.gateway, h.made, h.replied = &b.gateway.id, b.made, b.answered
@@ -171,7 +172,7 @@ func (m *meter) adopt(step *follow.Step) error {
 		if call.after >= step.Header.Index {
 			continue
 		}
-		h := new(handover)
+		h := &handover{request: request{batch: new(batch)}}
 		if err := codec.Decode(call.open, h); err != nil {
 			return err
 		}

@@ -26,8 +26,7 @@ type meter struct {
 	sessions map[wire.SessionID]*session
 	sweepAt  int64 // in log time
 	blind    int64 // when the last batch ran whose log time was stale
-	batch    batch
-	drawing  map[ref]*request // the batch's requests for locks
+	batch    *batch
 	queued   map[ref]*request
 	bundles  map[ref]*bundle // of the batch's frames, by their numbers
 	terms    terms
@@ -90,7 +89,7 @@ type reply struct {
 }
 
 type request struct {
-	batch   // that stamped it
+	*batch  // that stamped it
 	session *session
 	class   class
 	op      uint64
@@ -179,7 +178,7 @@ func (m *meter) begin() {
 	}
 	m.ready, m.cuts = readiness{}, [2]cut{}
 	m.repeated, m.bundles = map[uint64]bool{}, map[ref]*bundle{}
-	m.sessions, m.drawing, m.queued = map[wire.SessionID]*session{}, map[ref]*request{}, map[ref]*request{}
+	m.sessions, m.queued = map[wire.SessionID]*session{}, map[ref]*request{}
 }
 
 // end books what is still open, for a run that has no more batches.
@@ -245,7 +244,7 @@ func (m *meter) flush() {
 
 func (m *meter) add(step *follow.Step) {
 	dates, quorum := step.Stretch.Dates(step.Offset), step.File.Shards[m.shard].Quorum()
-	m.batch = batch{step.Header.Index, step.Header.Rules, step.When, dates, dates.Seen(quorum), -1, step.File}
+	m.batch = &batch{step.Header.Index, step.Header.Rules, step.When, dates, dates.Seen(quorum), -1, step.File}
 	if took, ok := dates.Took(quorum); ok {
 		m.batch.witnesses = took
 	}
@@ -272,7 +271,6 @@ func (m *meter) add(step *follow.Step) {
 		m.blind = m.batch.seen
 	}
 	m.locks(step.Ledger)
-	clear(m.drawing)
 	if now := step.Ledger.Time(); now >= m.sweepAt {
 		m.sweepAt = now + int64(time.Minute)
 		gone := func(id wire.SessionID) bool { _, known := step.Ledger.Holder(id); return !known }
@@ -384,7 +382,7 @@ func (m *meter) await(r *request) {
 		s.leads[key], r.open = r, r.open+1
 	}
 	if claims := m.op.Claims; len(claims) > 0 {
-		m.drawing[ref{s.id, r.op}], s.asked[r.op], r.part = r, r, s.part
+		s.asked[r.op], r.part = r, s.part
 		if i := slices.IndexFunc(claims, func(c wire.Claim) bool { return !wire.IsOnce(c.Name) }); i >= 0 && m.List != nil {
 			r.name = string(claims[i].Name)
 		}
@@ -438,13 +436,18 @@ func (m *meter) arrived(s *session, a wire.Arrival) {
 
 // locks follows each request that queues, from its receipt to its answer.
 func (m *meter) locks(l *ledger.Ledger) {
-	steps := l.Steps(nil)
+	var steps []ledger.Step
+	if m.counted != nil { // a claim does not say how far writes were overtaken
+		steps = l.WaitersSteps()
+	} else {
+		steps = l.Steps(nil)
+	}
 	for i := range steps {
 		it := &steps[i]
 		key := ref{it.Session, it.Op}
 		if it.Kind.Draws() {
-			if r := m.drawing[key]; r != nil {
-				m.drawn(r, it)
+			if s := m.sessions[it.Session]; s != nil && s.asked[it.Op] != nil && s.asked[it.Op].batch == m.batch {
+				m.drawn(s.asked[it.Op], it)
 			}
 		} else if r := m.queued[key]; r != nil {
 			m.moved(r, it.Kind)
