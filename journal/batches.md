@@ -16,6 +16,8 @@ A line that loses its slot begins again, which costs a round. An ordinary grant 
 The turn is part of what the echo covers. So a worker that checks its agent sees if a turn was dropped or altered.
 The client's window starts at 256 jobs, doubles each round up to 4,096, and shrinks to twice the length of a line that broke.
 
+The agent's gRPC call fails if its batch stops. A reply with a skipped job in it would pass for success with any caller that reads only the status.
+
 ## What was not
 
 - **Plain `Apply` calls, sent in order.** One that queues, or is refused for lack of room, is passed by the next.
@@ -38,5 +40,4 @@ So 10,000 jobs over four shards would take about a minute. Netting them in chunk
 ## What is left
 
 - Jobs that span shards, or follow one in another shard, go one at a time. A turn is a shard's own.
-- The agent's gRPC API has no call for it. The wrappers have, over the stream.
 - A line that another session's line keeps displacing runs a job a round. A member would have to learn the line's number from the log to aim at it.

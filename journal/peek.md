@@ -32,5 +32,5 @@ With the question to the home left out, `TestAPeekIsNeverOutOfDate` fails.
 
 ## What is left
 
-- A peek has no proof for `lockledger verify`. That needs a new kind of file, in both verifiers.
+- A saved proof has one sight. Where that names a pin, it does not show the home's answer, and `verify` says so.
 - The simulator and the drills make no peeks, and the audit's meter does not time them.

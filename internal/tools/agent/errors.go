@@ -34,15 +34,21 @@ const maxTrailerValue = 3 << 10
 
 // addUnmet gives a refusal the record that has failed a condition, if one has.
 func addUnmet(refusal *connect.Error, err error, protocol string) {
-	e, ok := errors.AsType[*lockledger.ConditionError](err)
-	if !ok {
+	unmet := unmetOf(err)
+	if unmet == nil {
 		return
 	}
-	unmet := &agentpb.Unmet{Name: e.Name, Record: record(stream.Record{Version: e.Version, Value: e.Value}, true)}
-	if protocol != connect.ProtocolConnect && len(e.Value) > maxTrailerValue {
+	if protocol != connect.ProtocolConnect && len(unmet.Record.GetText())+len(unmet.Record.GetBytes()) > maxTrailerValue {
 		unmet.Record.Value, unmet.ValueLeftOut = nil, true
 	}
 	if detail, err := connect.NewErrorDetail(unmet); err == nil { // it fails only on a name that is not UTF-8, and no request has one
 		refusal.AddDetail(detail)
 	}
+}
+
+func unmetOf(err error) *agentpb.Unmet {
+	if e, ok := errors.AsType[*lockledger.ConditionError](err); ok {
+		return &agentpb.Unmet{Name: e.Name, Record: record(stream.Record{Version: e.Version, Value: e.Value}, true)}
+	}
+	return nil
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/lockledger/lockledger/internal/tools/agent/agentpb"
 )
 
-// This file has the calls that are too rare to need messages of their own on the stream. They change nothing.
+// This file has the calls that are too rare to need messages of their own on the stream. Those that it can make change nothing.
 
 const namesPerPage = 1000
 
@@ -61,6 +61,8 @@ func (o *other) run(ctx context.Context, c *call) (err error) {
 		o.reply, err = a.nextValue(ctx, r)
 	case *agentpb.StatementRequest:
 		o.reply, err = a.pageOfStatement(ctx, r, o.rights)
+	case *agentpb.BatchRequest:
+		o.reply, err = runBatch(ctx, c.client, r)
 	case *agentpb.JobRequest:
 		o.reply, err = a.jobOf(ctx, r, o.rights)
 	}

@@ -54,7 +54,7 @@ var noWaiting = func() context.Context {
 }()
 
 func (c *call) beginRequest() {
-	c.writes = len(c.Changes)+len(c.IDs) > 0 || slices.ContainsFunc(c.Locks, func(l stream.Lock) bool { return l.Mode == lock.Exclusive })
+	c.writes = len(c.Changes)+len(c.IDs) > 0 || c.other.isBatch() || slices.ContainsFunc(c.Locks, func(l stream.Lock) bool { return l.Mode == lock.Exclusive })
 	err := c.check()
 	if err == nil {
 		err = c.enter()
@@ -173,7 +173,7 @@ func (c *call) start() (s started.Call, err error) {
 func (c *call) runRequest(ctx context.Context) (err error) {
 	// To give up a write leaves its outcome unknown, so when the agent stops it gets as long as a usual holder to finish.
 	var grace time.Duration
-	if c.Kind == stream.Apply || c.Kind == stream.CallOff {
+	if c.Kind == stream.Apply || c.Kind == stream.CallOff || c.other.isBatch() {
 		grace = defaultHold + c.table.agent.limits.Drain
 	}
 	ctx, cancel := c.table.agent.room.untilStopping(c.withTerms(ctx), grace)

@@ -40,6 +40,8 @@ const (
 	AgentGetProcedure = "/lockledger.v1.Agent/Get"
 	// AgentApplyProcedure is the fully-qualified name of the Agent's Apply RPC.
 	AgentApplyProcedure = "/lockledger.v1.Agent/Apply"
+	// AgentBatchProcedure is the fully-qualified name of the Agent's Batch RPC.
+	AgentBatchProcedure = "/lockledger.v1.Agent/Batch"
 	// AgentListProcedure is the fully-qualified name of the Agent's List RPC.
 	AgentListProcedure = "/lockledger.v1.Agent/List"
 	// AgentChangesProcedure is the fully-qualified name of the Agent's Changes RPC.
@@ -77,6 +79,10 @@ type AgentClient interface {
 	// Apply makes all the changes or none. Within a shard it takes one round, however hot the records are.
 	// A condition that does not hold is failed_precondition, with an Unmet as its detail.
 	Apply(context.Context, *ApplyRequest) (*ApplyResponse, error)
+	// Batch applies jobs in order, each with its own id and outcome, so that each may depend on those before it. It succeeds once every
+	// job has an ending, which may be a refusal. Any other error stops it, also 30 s into an outage if it has no deadline. Repeat it whole.
+	// It is then unknown if it may have saved a job, and otherwise has the code of the job that stopped it. If one is invalid, none runs.
+	Batch(context.Context, *BatchRequest) (*BatchResponse, error)
 	// List gives a page of the names that have a value, in the order of their bytes.
 	List(context.Context, *ListRequest) (*ListResponse, error)
 	// Changes gives the next page of the change feed: the commits after a cursor that have written under a prefix.
@@ -145,6 +151,12 @@ func NewAgentClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			httpClient,
 			baseURL+AgentApplyProcedure,
 			connect.WithSchema(agentMethods.ByName("Apply")),
+			connect.WithClientOptions(opts...),
+		),
+		batch: connect.NewClient[BatchRequest, BatchResponse](
+			httpClient,
+			baseURL+AgentBatchProcedure,
+			connect.WithSchema(agentMethods.ByName("Batch")),
 			connect.WithClientOptions(opts...),
 		),
 		list: connect.NewClient[ListRequest, ListResponse](
@@ -233,6 +245,7 @@ type agentClient struct {
 	acquire     *connect.Client[AcquireRequest, AcquireResponse]
 	get         *connect.Client[GetRequest, GetResponse]
 	apply       *connect.Client[ApplyRequest, ApplyResponse]
+	batch       *connect.Client[BatchRequest, BatchResponse]
 	list        *connect.Client[ListRequest, ListResponse]
 	changes     *connect.Client[ChangesRequest, ChangesResponse]
 	watchRecord *connect.Client[WatchRecordRequest, WatchRecordResponse]
@@ -269,6 +282,15 @@ func (c *agentClient) Get(ctx context.Context, req *GetRequest) (*GetResponse, e
 // Apply calls lockledger.v1.Agent.Apply.
 func (c *agentClient) Apply(ctx context.Context, req *ApplyRequest) (*ApplyResponse, error) {
 	response, err := c.apply.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Batch calls lockledger.v1.Agent.Batch.
+func (c *agentClient) Batch(ctx context.Context, req *BatchRequest) (*BatchResponse, error) {
+	response, err := c.batch.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -401,6 +423,10 @@ type AgentHandler interface {
 	// Apply makes all the changes or none. Within a shard it takes one round, however hot the records are.
 	// A condition that does not hold is failed_precondition, with an Unmet as its detail.
 	Apply(context.Context, *ApplyRequest) (*ApplyResponse, error)
+	// Batch applies jobs in order, each with its own id and outcome, so that each may depend on those before it. It succeeds once every
+	// job has an ending, which may be a refusal. Any other error stops it, also 30 s into an outage if it has no deadline. Repeat it whole.
+	// It is then unknown if it may have saved a job, and otherwise has the code of the job that stopped it. If one is invalid, none runs.
+	Batch(context.Context, *BatchRequest) (*BatchResponse, error)
 	// List gives a page of the names that have a value, in the order of their bytes.
 	List(context.Context, *ListRequest) (*ListResponse, error)
 	// Changes gives the next page of the change feed: the commits after a cursor that have written under a prefix.
@@ -465,6 +491,12 @@ func NewAgentHandler(svc AgentHandler, opts ...connect.HandlerOption) (string, h
 		AgentApplyProcedure,
 		svc.Apply,
 		connect.WithSchema(agentMethods.ByName("Apply")),
+		connect.WithHandlerOptions(opts...),
+	)
+	agentBatchHandler := connect.NewUnaryHandlerSimple(
+		AgentBatchProcedure,
+		svc.Batch,
+		connect.WithSchema(agentMethods.ByName("Batch")),
 		connect.WithHandlerOptions(opts...),
 	)
 	agentListHandler := connect.NewUnaryHandlerSimple(
@@ -553,6 +585,8 @@ func NewAgentHandler(svc AgentHandler, opts ...connect.HandlerOption) (string, h
 			agentGetHandler.ServeHTTP(w, r)
 		case AgentApplyProcedure:
 			agentApplyHandler.ServeHTTP(w, r)
+		case AgentBatchProcedure:
+			agentBatchHandler.ServeHTTP(w, r)
 		case AgentListProcedure:
 			agentListHandler.ServeHTTP(w, r)
 		case AgentChangesProcedure:
@@ -598,6 +632,10 @@ func (UnimplementedAgentHandler) Get(context.Context, *GetRequest) (*GetResponse
 
 func (UnimplementedAgentHandler) Apply(context.Context, *ApplyRequest) (*ApplyResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("lockledger.v1.Agent.Apply is not implemented"))
+}
+
+func (UnimplementedAgentHandler) Batch(context.Context, *BatchRequest) (*BatchResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("lockledger.v1.Agent.Batch is not implemented"))
 }
 
 func (UnimplementedAgentHandler) List(context.Context, *ListRequest) (*ListResponse, error) {

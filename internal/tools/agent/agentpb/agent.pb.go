@@ -356,7 +356,7 @@ type GetRequest struct {
 	Proof bool     `protobuf:"varint,3,opt,name=proof,proto3" json:"proof,omitempty"`
 	// As in AcquireRequest.
 	Label string `protobuf:"bytes,4,opt,name=label,proto3" json:"label,omitempty"`
-	// Read the last committed value of one name, and wait for no holder. There is then no token and no proof.
+	// Read the last committed value of one name, and wait for no holder. There is then no token.
 	Peek          bool `protobuf:"varint,5,opt,name=peek,proto3" json:"peek,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -770,6 +770,251 @@ func (x *ApplyResponse) GetProof() []byte {
 	return nil
 }
 
+type BatchRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Jobs  []*BatchJob            `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	// These two are as in AcquireRequest.
+	Text          bool   `protobuf:"varint,2,opt,name=text,proto3" json:"text,omitempty"`
+	Label         string `protobuf:"bytes,3,opt,name=label,proto3" json:"label,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchRequest) Reset() {
+	*x = BatchRequest{}
+	mi := &file_lockledger_v1_agent_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchRequest) ProtoMessage() {}
+
+func (x *BatchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_lockledger_v1_agent_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchRequest.ProtoReflect.Descriptor instead.
+func (*BatchRequest) Descriptor() ([]byte, []int) {
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *BatchRequest) GetJobs() []*BatchJob {
+	if x != nil {
+		return x.Jobs
+	}
+	return nil
+}
+
+func (x *BatchRequest) GetText() bool {
+	if x != nil {
+		return x.Text
+	}
+	return false
+}
+
+func (x *BatchRequest) GetLabel() string {
+	if x != nil {
+		return x.Label
+	}
+	return ""
+}
+
+// BatchJob is like an ApplyRequest, but needs an id.
+type BatchJob struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Changes       []*Change              `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	Once          string                 `protobuf:"bytes,2,opt,name=once,proto3" json:"once,omitempty"`
+	Issued        *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=issued,proto3" json:"issued,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchJob) Reset() {
+	*x = BatchJob{}
+	mi := &file_lockledger_v1_agent_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchJob) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchJob) ProtoMessage() {}
+
+func (x *BatchJob) ProtoReflect() protoreflect.Message {
+	mi := &file_lockledger_v1_agent_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchJob.ProtoReflect.Descriptor instead.
+func (*BatchJob) Descriptor() ([]byte, []int) {
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *BatchJob) GetChanges() []*Change {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *BatchJob) GetOnce() string {
+	if x != nil {
+		return x.Once
+	}
+	return ""
+}
+
+func (x *BatchJob) GetIssued() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Issued
+	}
+	return nil
+}
+
+type BatchResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each job.
+	Outcomes      []*Outcome `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchResponse) Reset() {
+	*x = BatchResponse{}
+	mi := &file_lockledger_v1_agent_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchResponse) ProtoMessage() {}
+
+func (x *BatchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_lockledger_v1_agent_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchResponse.ProtoReflect.Descriptor instead.
+func (*BatchResponse) Descriptor() ([]byte, []int) {
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *BatchResponse) GetOutcomes() []*Outcome {
+	if x != nil {
+		return x.Outcomes
+	}
+	return nil
+}
+
+// Outcome is what Apply would have answered.
+type Outcome struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "ok", "already_exists" for a job that was done before, or "failed_precondition" with a reason.
+	Code          string             `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
+	Reason        string             `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	Message       string             `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
+	Records       map[string]*Record `protobuf:"bytes,4,rep,name=records,proto3" json:"records,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Unmet         *Unmet             `protobuf:"bytes,5,opt,name=unmet,proto3" json:"unmet,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Outcome) Reset() {
+	*x = Outcome{}
+	mi := &file_lockledger_v1_agent_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Outcome) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Outcome) ProtoMessage() {}
+
+func (x *Outcome) ProtoReflect() protoreflect.Message {
+	mi := &file_lockledger_v1_agent_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
+func (*Outcome) Descriptor() ([]byte, []int) {
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Outcome) GetCode() string {
+	if x != nil {
+		return x.Code
+	}
+	return ""
+}
+
+func (x *Outcome) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Outcome) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
+func (x *Outcome) GetRecords() map[string]*Record {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+func (x *Outcome) GetUnmet() *Unmet {
+	if x != nil {
+		return x.Unmet
+	}
+	return nil
+}
+
 // Unmet is the record that failed a condition. The repeat of a refused id has none.
 type Unmet struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -784,7 +1029,7 @@ type Unmet struct {
 
 func (x *Unmet) Reset() {
 	*x = Unmet{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[8]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +1041,7 @@ func (x *Unmet) String() string {
 func (*Unmet) ProtoMessage() {}
 
 func (x *Unmet) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[8]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +1054,7 @@ func (x *Unmet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unmet.ProtoReflect.Descriptor instead.
 func (*Unmet) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{8}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Unmet) GetName() string {
@@ -844,7 +1089,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[9]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -856,7 +1101,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[9]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -869,7 +1114,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{9}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListRequest) GetPrefix() string {
@@ -900,7 +1145,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[10]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +1157,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[10]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -925,7 +1170,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{10}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListResponse) GetNames() []string {
@@ -973,7 +1218,7 @@ type ChangesRequest struct {
 
 func (x *ChangesRequest) Reset() {
 	*x = ChangesRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[11]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -985,7 +1230,7 @@ func (x *ChangesRequest) String() string {
 func (*ChangesRequest) ProtoMessage() {}
 
 func (x *ChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[11]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -998,7 +1243,7 @@ func (x *ChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangesRequest.ProtoReflect.Descriptor instead.
 func (*ChangesRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{11}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ChangesRequest) GetPrefix() string {
@@ -1065,7 +1310,7 @@ type ChangesResponse struct {
 
 func (x *ChangesResponse) Reset() {
 	*x = ChangesResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[12]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +1322,7 @@ func (x *ChangesResponse) String() string {
 func (*ChangesResponse) ProtoMessage() {}
 
 func (x *ChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[12]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1335,7 @@ func (x *ChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangesResponse.ProtoReflect.Descriptor instead.
 func (*ChangesResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{12}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ChangesResponse) GetCommits() []*Committed {
@@ -1142,7 +1387,7 @@ type Committed struct {
 
 func (x *Committed) Reset() {
 	*x = Committed{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[13]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1154,7 +1399,7 @@ func (x *Committed) String() string {
 func (*Committed) ProtoMessage() {}
 
 func (x *Committed) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[13]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1167,7 +1412,7 @@ func (x *Committed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Committed.ProtoReflect.Descriptor instead.
 func (*Committed) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{13}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Committed) GetCursor() string {
@@ -1232,7 +1477,7 @@ type WatchRecordRequest struct {
 
 func (x *WatchRecordRequest) Reset() {
 	*x = WatchRecordRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[14]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1244,7 +1489,7 @@ func (x *WatchRecordRequest) String() string {
 func (*WatchRecordRequest) ProtoMessage() {}
 
 func (x *WatchRecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[14]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1257,7 +1502,7 @@ func (x *WatchRecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRecordRequest.ProtoReflect.Descriptor instead.
 func (*WatchRecordRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{14}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WatchRecordRequest) GetName() string {
@@ -1291,7 +1536,7 @@ type WatchRecordResponse struct {
 
 func (x *WatchRecordResponse) Reset() {
 	*x = WatchRecordResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[15]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1303,7 +1548,7 @@ func (x *WatchRecordResponse) String() string {
 func (*WatchRecordResponse) ProtoMessage() {}
 
 func (x *WatchRecordResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[15]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1316,7 +1561,7 @@ func (x *WatchRecordResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRecordResponse.ProtoReflect.Descriptor instead.
 func (*WatchRecordResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{15}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WatchRecordResponse) GetWrite() *Written {
@@ -1342,7 +1587,7 @@ type StatementRequest struct {
 
 func (x *StatementRequest) Reset() {
 	*x = StatementRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[16]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1599,7 @@ func (x *StatementRequest) String() string {
 func (*StatementRequest) ProtoMessage() {}
 
 func (x *StatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[16]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1612,7 @@ func (x *StatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementRequest.ProtoReflect.Descriptor instead.
 func (*StatementRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{16}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StatementRequest) GetName() string {
@@ -1417,7 +1662,7 @@ type StatementResponse struct {
 
 func (x *StatementResponse) Reset() {
 	*x = StatementResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[17]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1429,7 +1674,7 @@ func (x *StatementResponse) String() string {
 func (*StatementResponse) ProtoMessage() {}
 
 func (x *StatementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[17]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1442,7 +1687,7 @@ func (x *StatementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementResponse.ProtoReflect.Descriptor instead.
 func (*StatementResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{17}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StatementResponse) GetLines() []*Booked {
@@ -1470,7 +1715,7 @@ type JobRequest struct {
 
 func (x *JobRequest) Reset() {
 	*x = JobRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[18]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1482,7 +1727,7 @@ func (x *JobRequest) String() string {
 func (*JobRequest) ProtoMessage() {}
 
 func (x *JobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[18]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1495,7 +1740,7 @@ func (x *JobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobRequest.ProtoReflect.Descriptor instead.
 func (*JobRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{18}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *JobRequest) GetOnce() string {
@@ -1523,7 +1768,7 @@ type JobResponse struct {
 
 func (x *JobResponse) Reset() {
 	*x = JobResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[19]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1535,7 +1780,7 @@ func (x *JobResponse) String() string {
 func (*JobResponse) ProtoMessage() {}
 
 func (x *JobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[19]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1548,7 +1793,7 @@ func (x *JobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobResponse.ProtoReflect.Descriptor instead.
 func (*JobResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{19}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *JobResponse) GetJob() *Booked {
@@ -1581,7 +1826,7 @@ type Booked struct {
 
 func (x *Booked) Reset() {
 	*x = Booked{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[20]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1593,7 +1838,7 @@ func (x *Booked) String() string {
 func (*Booked) ProtoMessage() {}
 
 func (x *Booked) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[20]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1606,7 +1851,7 @@ func (x *Booked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Booked.ProtoReflect.Descriptor instead.
 func (*Booked) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{20}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Booked) GetTime() *timestamppb.Timestamp {
@@ -1653,7 +1898,7 @@ type Written struct {
 
 func (x *Written) Reset() {
 	*x = Written{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[21]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1665,7 +1910,7 @@ func (x *Written) String() string {
 func (*Written) ProtoMessage() {}
 
 func (x *Written) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[21]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1678,7 +1923,7 @@ func (x *Written) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Written.ProtoReflect.Descriptor instead.
 func (*Written) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{21}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Written) GetName() string {
@@ -1729,7 +1974,7 @@ type Value struct {
 
 func (x *Value) Reset() {
 	*x = Value{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[22]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1741,7 +1986,7 @@ func (x *Value) String() string {
 func (*Value) ProtoMessage() {}
 
 func (x *Value) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[22]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1754,7 +1999,7 @@ func (x *Value) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Value.ProtoReflect.Descriptor instead.
 func (*Value) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{22}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Value) GetValue() isValue_Value {
@@ -1810,7 +2055,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[23]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1822,7 +2067,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[23]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1835,7 +2080,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{23}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CommitRequest) GetGrant() string {
@@ -1874,7 +2119,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[24]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1886,7 +2131,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[24]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1899,7 +2144,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{24}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Write) GetName() string {
@@ -1974,7 +2219,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[25]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1986,7 +2231,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[25]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1999,7 +2244,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{25}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CommitResponse) GetProof() []byte {
@@ -2018,7 +2263,7 @@ type MarkDoneRequest struct {
 
 func (x *MarkDoneRequest) Reset() {
 	*x = MarkDoneRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[26]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2030,7 +2275,7 @@ func (x *MarkDoneRequest) String() string {
 func (*MarkDoneRequest) ProtoMessage() {}
 
 func (x *MarkDoneRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[26]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2043,7 +2288,7 @@ func (x *MarkDoneRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkDoneRequest.ProtoReflect.Descriptor instead.
 func (*MarkDoneRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{26}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *MarkDoneRequest) GetGrant() string {
@@ -2061,7 +2306,7 @@ type MarkDoneResponse struct {
 
 func (x *MarkDoneResponse) Reset() {
 	*x = MarkDoneResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[27]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2073,7 +2318,7 @@ func (x *MarkDoneResponse) String() string {
 func (*MarkDoneResponse) ProtoMessage() {}
 
 func (x *MarkDoneResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[27]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2086,7 +2331,7 @@ func (x *MarkDoneResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkDoneResponse.ProtoReflect.Descriptor instead.
 func (*MarkDoneResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{27}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{31}
 }
 
 type MarkFailedRequest struct {
@@ -2098,7 +2343,7 @@ type MarkFailedRequest struct {
 
 func (x *MarkFailedRequest) Reset() {
 	*x = MarkFailedRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[28]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2110,7 +2355,7 @@ func (x *MarkFailedRequest) String() string {
 func (*MarkFailedRequest) ProtoMessage() {}
 
 func (x *MarkFailedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[28]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2123,7 +2368,7 @@ func (x *MarkFailedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkFailedRequest.ProtoReflect.Descriptor instead.
 func (*MarkFailedRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{28}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *MarkFailedRequest) GetGrant() string {
@@ -2141,7 +2386,7 @@ type MarkFailedResponse struct {
 
 func (x *MarkFailedResponse) Reset() {
 	*x = MarkFailedResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[29]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2153,7 +2398,7 @@ func (x *MarkFailedResponse) String() string {
 func (*MarkFailedResponse) ProtoMessage() {}
 
 func (x *MarkFailedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[29]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2166,7 +2411,7 @@ func (x *MarkFailedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkFailedResponse.ProtoReflect.Descriptor instead.
 func (*MarkFailedResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{29}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{33}
 }
 
 type CallOffRequest struct {
@@ -2180,7 +2425,7 @@ type CallOffRequest struct {
 
 func (x *CallOffRequest) Reset() {
 	*x = CallOffRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[30]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2192,7 +2437,7 @@ func (x *CallOffRequest) String() string {
 func (*CallOffRequest) ProtoMessage() {}
 
 func (x *CallOffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[30]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2205,7 +2450,7 @@ func (x *CallOffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallOffRequest.ProtoReflect.Descriptor instead.
 func (*CallOffRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{30}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CallOffRequest) GetOnce() string {
@@ -2230,7 +2475,7 @@ type CallOffResponse struct {
 
 func (x *CallOffResponse) Reset() {
 	*x = CallOffResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[31]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2242,7 +2487,7 @@ func (x *CallOffResponse) String() string {
 func (*CallOffResponse) ProtoMessage() {}
 
 func (x *CallOffResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[31]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2255,7 +2500,7 @@ func (x *CallOffResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallOffResponse.ProtoReflect.Descriptor instead.
 func (*CallOffResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{31}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{35}
 }
 
 type ReleaseRequest struct {
@@ -2267,7 +2512,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[32]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2279,7 +2524,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[32]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2292,7 +2537,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{32}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ReleaseRequest) GetGrant() string {
@@ -2310,7 +2555,7 @@ type ReleaseResponse struct {
 
 func (x *ReleaseResponse) Reset() {
 	*x = ReleaseResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[33]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2322,7 +2567,7 @@ func (x *ReleaseResponse) String() string {
 func (*ReleaseResponse) ProtoMessage() {}
 
 func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[33]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2335,7 +2580,7 @@ func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{33}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{37}
 }
 
 type RenewRequest struct {
@@ -2347,7 +2592,7 @@ type RenewRequest struct {
 
 func (x *RenewRequest) Reset() {
 	*x = RenewRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[34]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2359,7 +2604,7 @@ func (x *RenewRequest) String() string {
 func (*RenewRequest) ProtoMessage() {}
 
 func (x *RenewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[34]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2372,7 +2617,7 @@ func (x *RenewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewRequest.ProtoReflect.Descriptor instead.
 func (*RenewRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{34}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RenewRequest) GetGrant() string {
@@ -2392,7 +2637,7 @@ type RenewResponse struct {
 
 func (x *RenewResponse) Reset() {
 	*x = RenewResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[35]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2404,7 +2649,7 @@ func (x *RenewResponse) String() string {
 func (*RenewResponse) ProtoMessage() {}
 
 func (x *RenewResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[35]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2417,7 +2662,7 @@ func (x *RenewResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewResponse.ProtoReflect.Descriptor instead.
 func (*RenewResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{35}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RenewResponse) GetValidMs() uint64 {
@@ -2436,7 +2681,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[36]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2448,7 +2693,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[36]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2461,7 +2706,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{36}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *WatchRequest) GetGrant() string {
@@ -2481,7 +2726,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[37]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2493,7 +2738,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[37]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2506,7 +2751,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{37}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *WatchResponse) GetLost() bool {
@@ -2524,7 +2769,7 @@ type StampRequest struct {
 
 func (x *StampRequest) Reset() {
 	*x = StampRequest{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[38]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2536,7 +2781,7 @@ func (x *StampRequest) String() string {
 func (*StampRequest) ProtoMessage() {}
 
 func (x *StampRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[38]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2549,7 +2794,7 @@ func (x *StampRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StampRequest.ProtoReflect.Descriptor instead.
 func (*StampRequest) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{38}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{42}
 }
 
 type StampResponse struct {
@@ -2562,7 +2807,7 @@ type StampResponse struct {
 
 func (x *StampResponse) Reset() {
 	*x = StampResponse{}
-	mi := &file_lockledger_v1_agent_proto_msgTypes[39]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2574,7 +2819,7 @@ func (x *StampResponse) String() string {
 func (*StampResponse) ProtoMessage() {}
 
 func (x *StampResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_lockledger_v1_agent_proto_msgTypes[39]
+	mi := &file_lockledger_v1_agent_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2587,7 +2832,7 @@ func (x *StampResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StampResponse.ProtoReflect.Descriptor instead.
 func (*StampResponse) Descriptor() ([]byte, []int) {
-	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{39}
+	return file_lockledger_v1_agent_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *StampResponse) GetNowUs() uint64 {
@@ -2678,7 +2923,26 @@ const file_lockledger_v1_agent_proto_rawDesc = "" +
 	"\fRecordsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12+\n" +
 	"\x05value\x18\x02 \x01(\v2\x15.lockledger.v1.RecordR\x05value:\x028\x01B\b\n" +
-	"\x06_proof\"p\n" +
+	"\x06_proof\"e\n" +
+	"\fBatchRequest\x12+\n" +
+	"\x04jobs\x18\x01 \x03(\v2\x17.lockledger.v1.BatchJobR\x04jobs\x12\x12\n" +
+	"\x04text\x18\x02 \x01(\bR\x04text\x12\x14\n" +
+	"\x05label\x18\x03 \x01(\tR\x05label\"\x83\x01\n" +
+	"\bBatchJob\x12/\n" +
+	"\achanges\x18\x01 \x03(\v2\x15.lockledger.v1.ChangeR\achanges\x12\x12\n" +
+	"\x04once\x18\x02 \x01(\tR\x04once\x122\n" +
+	"\x06issued\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x06issued\"C\n" +
+	"\rBatchResponse\x122\n" +
+	"\boutcomes\x18\x01 \x03(\v2\x16.lockledger.v1.OutcomeR\boutcomes\"\x8d\x02\n" +
+	"\aOutcome\x12\x12\n" +
+	"\x04code\x18\x01 \x01(\tR\x04code\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x18\n" +
+	"\amessage\x18\x03 \x01(\tR\amessage\x12=\n" +
+	"\arecords\x18\x04 \x03(\v2#.lockledger.v1.Outcome.RecordsEntryR\arecords\x12*\n" +
+	"\x05unmet\x18\x05 \x01(\v2\x14.lockledger.v1.UnmetR\x05unmet\x1aQ\n" +
+	"\fRecordsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12+\n" +
+	"\x05value\x18\x02 \x01(\v2\x15.lockledger.v1.RecordR\x05value:\x028\x01\"p\n" +
 	"\x05Unmet\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x06record\x18\x02 \x01(\v2\x15.lockledger.v1.RecordR\x06record\x12$\n" +
@@ -2787,11 +3051,12 @@ const file_lockledger_v1_agent_proto_rawDesc = "" +
 	"\x04lost\x18\x01 \x01(\bR\x04lost\"\x0e\n" +
 	"\fStampRequest\",\n" +
 	"\rStampResponse\x12\x15\n" +
-	"\x06now_us\x18\x02 \x01(\x04R\x05nowUsJ\x04\b\x01\x10\x022\x89\t\n" +
+	"\x06now_us\x18\x02 \x01(\x04R\x05nowUsJ\x04\b\x01\x10\x022\xcd\t\n" +
 	"\x05Agent\x12H\n" +
 	"\aAcquire\x12\x1d.lockledger.v1.AcquireRequest\x1a\x1e.lockledger.v1.AcquireResponse\x12<\n" +
 	"\x03Get\x12\x19.lockledger.v1.GetRequest\x1a\x1a.lockledger.v1.GetResponse\x12B\n" +
-	"\x05Apply\x12\x1b.lockledger.v1.ApplyRequest\x1a\x1c.lockledger.v1.ApplyResponse\x12?\n" +
+	"\x05Apply\x12\x1b.lockledger.v1.ApplyRequest\x1a\x1c.lockledger.v1.ApplyResponse\x12B\n" +
+	"\x05Batch\x12\x1b.lockledger.v1.BatchRequest\x1a\x1c.lockledger.v1.BatchResponse\x12?\n" +
 	"\x04List\x12\x1a.lockledger.v1.ListRequest\x1a\x1b.lockledger.v1.ListResponse\x12H\n" +
 	"\aChanges\x12\x1d.lockledger.v1.ChangesRequest\x1a\x1e.lockledger.v1.ChangesResponse\x12T\n" +
 	"\vWatchRecord\x12!.lockledger.v1.WatchRecordRequest\x1a\".lockledger.v1.WatchRecordResponse\x12N\n" +
@@ -2819,7 +3084,7 @@ func file_lockledger_v1_agent_proto_rawDescGZIP() []byte {
 	return file_lockledger_v1_agent_proto_rawDescData
 }
 
-var file_lockledger_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_lockledger_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_lockledger_v1_agent_proto_goTypes = []any{
 	(*AcquireRequest)(nil),        // 0: lockledger.v1.AcquireRequest
 	(*AcquireResponse)(nil),       // 1: lockledger.v1.AcquireResponse
@@ -2829,106 +3094,120 @@ var file_lockledger_v1_agent_proto_goTypes = []any{
 	(*ApplyRequest)(nil),          // 5: lockledger.v1.ApplyRequest
 	(*Change)(nil),                // 6: lockledger.v1.Change
 	(*ApplyResponse)(nil),         // 7: lockledger.v1.ApplyResponse
-	(*Unmet)(nil),                 // 8: lockledger.v1.Unmet
-	(*ListRequest)(nil),           // 9: lockledger.v1.ListRequest
-	(*ListResponse)(nil),          // 10: lockledger.v1.ListResponse
-	(*ChangesRequest)(nil),        // 11: lockledger.v1.ChangesRequest
-	(*ChangesResponse)(nil),       // 12: lockledger.v1.ChangesResponse
-	(*Committed)(nil),             // 13: lockledger.v1.Committed
-	(*WatchRecordRequest)(nil),    // 14: lockledger.v1.WatchRecordRequest
-	(*WatchRecordResponse)(nil),   // 15: lockledger.v1.WatchRecordResponse
-	(*StatementRequest)(nil),      // 16: lockledger.v1.StatementRequest
-	(*StatementResponse)(nil),     // 17: lockledger.v1.StatementResponse
-	(*JobRequest)(nil),            // 18: lockledger.v1.JobRequest
-	(*JobResponse)(nil),           // 19: lockledger.v1.JobResponse
-	(*Booked)(nil),                // 20: lockledger.v1.Booked
-	(*Written)(nil),               // 21: lockledger.v1.Written
-	(*Value)(nil),                 // 22: lockledger.v1.Value
-	(*CommitRequest)(nil),         // 23: lockledger.v1.CommitRequest
-	(*Write)(nil),                 // 24: lockledger.v1.Write
-	(*CommitResponse)(nil),        // 25: lockledger.v1.CommitResponse
-	(*MarkDoneRequest)(nil),       // 26: lockledger.v1.MarkDoneRequest
-	(*MarkDoneResponse)(nil),      // 27: lockledger.v1.MarkDoneResponse
-	(*MarkFailedRequest)(nil),     // 28: lockledger.v1.MarkFailedRequest
-	(*MarkFailedResponse)(nil),    // 29: lockledger.v1.MarkFailedResponse
-	(*CallOffRequest)(nil),        // 30: lockledger.v1.CallOffRequest
-	(*CallOffResponse)(nil),       // 31: lockledger.v1.CallOffResponse
-	(*ReleaseRequest)(nil),        // 32: lockledger.v1.ReleaseRequest
-	(*ReleaseResponse)(nil),       // 33: lockledger.v1.ReleaseResponse
-	(*RenewRequest)(nil),          // 34: lockledger.v1.RenewRequest
-	(*RenewResponse)(nil),         // 35: lockledger.v1.RenewResponse
-	(*WatchRequest)(nil),          // 36: lockledger.v1.WatchRequest
-	(*WatchResponse)(nil),         // 37: lockledger.v1.WatchResponse
-	(*StampRequest)(nil),          // 38: lockledger.v1.StampRequest
-	(*StampResponse)(nil),         // 39: lockledger.v1.StampResponse
-	nil,                           // 40: lockledger.v1.AcquireResponse.RecordsEntry
-	nil,                           // 41: lockledger.v1.GetResponse.RecordsEntry
-	nil,                           // 42: lockledger.v1.ApplyResponse.RecordsEntry
-	(*timestamppb.Timestamp)(nil), // 43: google.protobuf.Timestamp
+	(*BatchRequest)(nil),          // 8: lockledger.v1.BatchRequest
+	(*BatchJob)(nil),              // 9: lockledger.v1.BatchJob
+	(*BatchResponse)(nil),         // 10: lockledger.v1.BatchResponse
+	(*Outcome)(nil),               // 11: lockledger.v1.Outcome
+	(*Unmet)(nil),                 // 12: lockledger.v1.Unmet
+	(*ListRequest)(nil),           // 13: lockledger.v1.ListRequest
+	(*ListResponse)(nil),          // 14: lockledger.v1.ListResponse
+	(*ChangesRequest)(nil),        // 15: lockledger.v1.ChangesRequest
+	(*ChangesResponse)(nil),       // 16: lockledger.v1.ChangesResponse
+	(*Committed)(nil),             // 17: lockledger.v1.Committed
+	(*WatchRecordRequest)(nil),    // 18: lockledger.v1.WatchRecordRequest
+	(*WatchRecordResponse)(nil),   // 19: lockledger.v1.WatchRecordResponse
+	(*StatementRequest)(nil),      // 20: lockledger.v1.StatementRequest
+	(*StatementResponse)(nil),     // 21: lockledger.v1.StatementResponse
+	(*JobRequest)(nil),            // 22: lockledger.v1.JobRequest
+	(*JobResponse)(nil),           // 23: lockledger.v1.JobResponse
+	(*Booked)(nil),                // 24: lockledger.v1.Booked
+	(*Written)(nil),               // 25: lockledger.v1.Written
+	(*Value)(nil),                 // 26: lockledger.v1.Value
+	(*CommitRequest)(nil),         // 27: lockledger.v1.CommitRequest
+	(*Write)(nil),                 // 28: lockledger.v1.Write
+	(*CommitResponse)(nil),        // 29: lockledger.v1.CommitResponse
+	(*MarkDoneRequest)(nil),       // 30: lockledger.v1.MarkDoneRequest
+	(*MarkDoneResponse)(nil),      // 31: lockledger.v1.MarkDoneResponse
+	(*MarkFailedRequest)(nil),     // 32: lockledger.v1.MarkFailedRequest
+	(*MarkFailedResponse)(nil),    // 33: lockledger.v1.MarkFailedResponse
+	(*CallOffRequest)(nil),        // 34: lockledger.v1.CallOffRequest
+	(*CallOffResponse)(nil),       // 35: lockledger.v1.CallOffResponse
+	(*ReleaseRequest)(nil),        // 36: lockledger.v1.ReleaseRequest
+	(*ReleaseResponse)(nil),       // 37: lockledger.v1.ReleaseResponse
+	(*RenewRequest)(nil),          // 38: lockledger.v1.RenewRequest
+	(*RenewResponse)(nil),         // 39: lockledger.v1.RenewResponse
+	(*WatchRequest)(nil),          // 40: lockledger.v1.WatchRequest
+	(*WatchResponse)(nil),         // 41: lockledger.v1.WatchResponse
+	(*StampRequest)(nil),          // 42: lockledger.v1.StampRequest
+	(*StampResponse)(nil),         // 43: lockledger.v1.StampResponse
+	nil,                           // 44: lockledger.v1.AcquireResponse.RecordsEntry
+	nil,                           // 45: lockledger.v1.GetResponse.RecordsEntry
+	nil,                           // 46: lockledger.v1.ApplyResponse.RecordsEntry
+	nil,                           // 47: lockledger.v1.Outcome.RecordsEntry
+	(*timestamppb.Timestamp)(nil), // 48: google.protobuf.Timestamp
 }
 var file_lockledger_v1_agent_proto_depIdxs = []int32{
-	43, // 0: lockledger.v1.AcquireRequest.issued:type_name -> google.protobuf.Timestamp
-	40, // 1: lockledger.v1.AcquireResponse.records:type_name -> lockledger.v1.AcquireResponse.RecordsEntry
-	41, // 2: lockledger.v1.GetResponse.records:type_name -> lockledger.v1.GetResponse.RecordsEntry
+	48, // 0: lockledger.v1.AcquireRequest.issued:type_name -> google.protobuf.Timestamp
+	44, // 1: lockledger.v1.AcquireResponse.records:type_name -> lockledger.v1.AcquireResponse.RecordsEntry
+	45, // 2: lockledger.v1.GetResponse.records:type_name -> lockledger.v1.GetResponse.RecordsEntry
 	6,  // 3: lockledger.v1.ApplyRequest.changes:type_name -> lockledger.v1.Change
-	43, // 4: lockledger.v1.ApplyRequest.issued:type_name -> google.protobuf.Timestamp
-	42, // 5: lockledger.v1.ApplyResponse.records:type_name -> lockledger.v1.ApplyResponse.RecordsEntry
-	2,  // 6: lockledger.v1.Unmet.record:type_name -> lockledger.v1.Record
-	13, // 7: lockledger.v1.ChangesResponse.commits:type_name -> lockledger.v1.Committed
-	21, // 8: lockledger.v1.Committed.writes:type_name -> lockledger.v1.Written
-	21, // 9: lockledger.v1.WatchRecordResponse.write:type_name -> lockledger.v1.Written
-	43, // 10: lockledger.v1.StatementRequest.from_time:type_name -> google.protobuf.Timestamp
-	43, // 11: lockledger.v1.StatementRequest.to_time:type_name -> google.protobuf.Timestamp
-	20, // 12: lockledger.v1.StatementResponse.lines:type_name -> lockledger.v1.Booked
-	20, // 13: lockledger.v1.JobResponse.job:type_name -> lockledger.v1.Booked
-	20, // 14: lockledger.v1.JobResponse.earlier:type_name -> lockledger.v1.Booked
-	43, // 15: lockledger.v1.Booked.time:type_name -> google.protobuf.Timestamp
-	43, // 16: lockledger.v1.Booked.latest:type_name -> google.protobuf.Timestamp
-	13, // 17: lockledger.v1.Booked.commit:type_name -> lockledger.v1.Committed
-	22, // 18: lockledger.v1.Written.old:type_name -> lockledger.v1.Value
-	22, // 19: lockledger.v1.Written.new:type_name -> lockledger.v1.Value
-	24, // 20: lockledger.v1.CommitRequest.writes:type_name -> lockledger.v1.Write
-	43, // 21: lockledger.v1.CallOffRequest.issued:type_name -> google.protobuf.Timestamp
-	2,  // 22: lockledger.v1.AcquireResponse.RecordsEntry.value:type_name -> lockledger.v1.Record
-	2,  // 23: lockledger.v1.GetResponse.RecordsEntry.value:type_name -> lockledger.v1.Record
-	2,  // 24: lockledger.v1.ApplyResponse.RecordsEntry.value:type_name -> lockledger.v1.Record
-	0,  // 25: lockledger.v1.Agent.Acquire:input_type -> lockledger.v1.AcquireRequest
-	3,  // 26: lockledger.v1.Agent.Get:input_type -> lockledger.v1.GetRequest
-	5,  // 27: lockledger.v1.Agent.Apply:input_type -> lockledger.v1.ApplyRequest
-	9,  // 28: lockledger.v1.Agent.List:input_type -> lockledger.v1.ListRequest
-	11, // 29: lockledger.v1.Agent.Changes:input_type -> lockledger.v1.ChangesRequest
-	14, // 30: lockledger.v1.Agent.WatchRecord:input_type -> lockledger.v1.WatchRecordRequest
-	16, // 31: lockledger.v1.Agent.Statement:input_type -> lockledger.v1.StatementRequest
-	18, // 32: lockledger.v1.Agent.Job:input_type -> lockledger.v1.JobRequest
-	23, // 33: lockledger.v1.Agent.Commit:input_type -> lockledger.v1.CommitRequest
-	26, // 34: lockledger.v1.Agent.MarkDone:input_type -> lockledger.v1.MarkDoneRequest
-	28, // 35: lockledger.v1.Agent.MarkFailed:input_type -> lockledger.v1.MarkFailedRequest
-	30, // 36: lockledger.v1.Agent.CallOff:input_type -> lockledger.v1.CallOffRequest
-	32, // 37: lockledger.v1.Agent.Release:input_type -> lockledger.v1.ReleaseRequest
-	34, // 38: lockledger.v1.Agent.Renew:input_type -> lockledger.v1.RenewRequest
-	36, // 39: lockledger.v1.Agent.Watch:input_type -> lockledger.v1.WatchRequest
-	38, // 40: lockledger.v1.Agent.Stamp:input_type -> lockledger.v1.StampRequest
-	1,  // 41: lockledger.v1.Agent.Acquire:output_type -> lockledger.v1.AcquireResponse
-	4,  // 42: lockledger.v1.Agent.Get:output_type -> lockledger.v1.GetResponse
-	7,  // 43: lockledger.v1.Agent.Apply:output_type -> lockledger.v1.ApplyResponse
-	10, // 44: lockledger.v1.Agent.List:output_type -> lockledger.v1.ListResponse
-	12, // 45: lockledger.v1.Agent.Changes:output_type -> lockledger.v1.ChangesResponse
-	15, // 46: lockledger.v1.Agent.WatchRecord:output_type -> lockledger.v1.WatchRecordResponse
-	17, // 47: lockledger.v1.Agent.Statement:output_type -> lockledger.v1.StatementResponse
-	19, // 48: lockledger.v1.Agent.Job:output_type -> lockledger.v1.JobResponse
-	25, // 49: lockledger.v1.Agent.Commit:output_type -> lockledger.v1.CommitResponse
-	27, // 50: lockledger.v1.Agent.MarkDone:output_type -> lockledger.v1.MarkDoneResponse
-	29, // 51: lockledger.v1.Agent.MarkFailed:output_type -> lockledger.v1.MarkFailedResponse
-	31, // 52: lockledger.v1.Agent.CallOff:output_type -> lockledger.v1.CallOffResponse
-	33, // 53: lockledger.v1.Agent.Release:output_type -> lockledger.v1.ReleaseResponse
-	35, // 54: lockledger.v1.Agent.Renew:output_type -> lockledger.v1.RenewResponse
-	37, // 55: lockledger.v1.Agent.Watch:output_type -> lockledger.v1.WatchResponse
-	39, // 56: lockledger.v1.Agent.Stamp:output_type -> lockledger.v1.StampResponse
-	41, // [41:57] is the sub-list for method output_type
-	25, // [25:41] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	48, // 4: lockledger.v1.ApplyRequest.issued:type_name -> google.protobuf.Timestamp
+	46, // 5: lockledger.v1.ApplyResponse.records:type_name -> lockledger.v1.ApplyResponse.RecordsEntry
+	9,  // 6: lockledger.v1.BatchRequest.jobs:type_name -> lockledger.v1.BatchJob
+	6,  // 7: lockledger.v1.BatchJob.changes:type_name -> lockledger.v1.Change
+	48, // 8: lockledger.v1.BatchJob.issued:type_name -> google.protobuf.Timestamp
+	11, // 9: lockledger.v1.BatchResponse.outcomes:type_name -> lockledger.v1.Outcome
+	47, // 10: lockledger.v1.Outcome.records:type_name -> lockledger.v1.Outcome.RecordsEntry
+	12, // 11: lockledger.v1.Outcome.unmet:type_name -> lockledger.v1.Unmet
+	2,  // 12: lockledger.v1.Unmet.record:type_name -> lockledger.v1.Record
+	17, // 13: lockledger.v1.ChangesResponse.commits:type_name -> lockledger.v1.Committed
+	25, // 14: lockledger.v1.Committed.writes:type_name -> lockledger.v1.Written
+	25, // 15: lockledger.v1.WatchRecordResponse.write:type_name -> lockledger.v1.Written
+	48, // 16: lockledger.v1.StatementRequest.from_time:type_name -> google.protobuf.Timestamp
+	48, // 17: lockledger.v1.StatementRequest.to_time:type_name -> google.protobuf.Timestamp
+	24, // 18: lockledger.v1.StatementResponse.lines:type_name -> lockledger.v1.Booked
+	24, // 19: lockledger.v1.JobResponse.job:type_name -> lockledger.v1.Booked
+	24, // 20: lockledger.v1.JobResponse.earlier:type_name -> lockledger.v1.Booked
+	48, // 21: lockledger.v1.Booked.time:type_name -> google.protobuf.Timestamp
+	48, // 22: lockledger.v1.Booked.latest:type_name -> google.protobuf.Timestamp
+	17, // 23: lockledger.v1.Booked.commit:type_name -> lockledger.v1.Committed
+	26, // 24: lockledger.v1.Written.old:type_name -> lockledger.v1.Value
+	26, // 25: lockledger.v1.Written.new:type_name -> lockledger.v1.Value
+	28, // 26: lockledger.v1.CommitRequest.writes:type_name -> lockledger.v1.Write
+	48, // 27: lockledger.v1.CallOffRequest.issued:type_name -> google.protobuf.Timestamp
+	2,  // 28: lockledger.v1.AcquireResponse.RecordsEntry.value:type_name -> lockledger.v1.Record
+	2,  // 29: lockledger.v1.GetResponse.RecordsEntry.value:type_name -> lockledger.v1.Record
+	2,  // 30: lockledger.v1.ApplyResponse.RecordsEntry.value:type_name -> lockledger.v1.Record
+	2,  // 31: lockledger.v1.Outcome.RecordsEntry.value:type_name -> lockledger.v1.Record
+	0,  // 32: lockledger.v1.Agent.Acquire:input_type -> lockledger.v1.AcquireRequest
+	3,  // 33: lockledger.v1.Agent.Get:input_type -> lockledger.v1.GetRequest
+	5,  // 34: lockledger.v1.Agent.Apply:input_type -> lockledger.v1.ApplyRequest
+	8,  // 35: lockledger.v1.Agent.Batch:input_type -> lockledger.v1.BatchRequest
+	13, // 36: lockledger.v1.Agent.List:input_type -> lockledger.v1.ListRequest
+	15, // 37: lockledger.v1.Agent.Changes:input_type -> lockledger.v1.ChangesRequest
+	18, // 38: lockledger.v1.Agent.WatchRecord:input_type -> lockledger.v1.WatchRecordRequest
+	20, // 39: lockledger.v1.Agent.Statement:input_type -> lockledger.v1.StatementRequest
+	22, // 40: lockledger.v1.Agent.Job:input_type -> lockledger.v1.JobRequest
+	27, // 41: lockledger.v1.Agent.Commit:input_type -> lockledger.v1.CommitRequest
+	30, // 42: lockledger.v1.Agent.MarkDone:input_type -> lockledger.v1.MarkDoneRequest
+	32, // 43: lockledger.v1.Agent.MarkFailed:input_type -> lockledger.v1.MarkFailedRequest
+	34, // 44: lockledger.v1.Agent.CallOff:input_type -> lockledger.v1.CallOffRequest
+	36, // 45: lockledger.v1.Agent.Release:input_type -> lockledger.v1.ReleaseRequest
+	38, // 46: lockledger.v1.Agent.Renew:input_type -> lockledger.v1.RenewRequest
+	40, // 47: lockledger.v1.Agent.Watch:input_type -> lockledger.v1.WatchRequest
+	42, // 48: lockledger.v1.Agent.Stamp:input_type -> lockledger.v1.StampRequest
+	1,  // 49: lockledger.v1.Agent.Acquire:output_type -> lockledger.v1.AcquireResponse
+	4,  // 50: lockledger.v1.Agent.Get:output_type -> lockledger.v1.GetResponse
+	7,  // 51: lockledger.v1.Agent.Apply:output_type -> lockledger.v1.ApplyResponse
+	10, // 52: lockledger.v1.Agent.Batch:output_type -> lockledger.v1.BatchResponse
+	14, // 53: lockledger.v1.Agent.List:output_type -> lockledger.v1.ListResponse
+	16, // 54: lockledger.v1.Agent.Changes:output_type -> lockledger.v1.ChangesResponse
+	19, // 55: lockledger.v1.Agent.WatchRecord:output_type -> lockledger.v1.WatchRecordResponse
+	21, // 56: lockledger.v1.Agent.Statement:output_type -> lockledger.v1.StatementResponse
+	23, // 57: lockledger.v1.Agent.Job:output_type -> lockledger.v1.JobResponse
+	29, // 58: lockledger.v1.Agent.Commit:output_type -> lockledger.v1.CommitResponse
+	31, // 59: lockledger.v1.Agent.MarkDone:output_type -> lockledger.v1.MarkDoneResponse
+	33, // 60: lockledger.v1.Agent.MarkFailed:output_type -> lockledger.v1.MarkFailedResponse
+	35, // 61: lockledger.v1.Agent.CallOff:output_type -> lockledger.v1.CallOffResponse
+	37, // 62: lockledger.v1.Agent.Release:output_type -> lockledger.v1.ReleaseResponse
+	39, // 63: lockledger.v1.Agent.Renew:output_type -> lockledger.v1.RenewResponse
+	41, // 64: lockledger.v1.Agent.Watch:output_type -> lockledger.v1.WatchResponse
+	43, // 65: lockledger.v1.Agent.Stamp:output_type -> lockledger.v1.StampResponse
+	49, // [49:66] is the sub-list for method output_type
+	32, // [32:49] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_lockledger_v1_agent_proto_init() }
@@ -2951,24 +3230,24 @@ func file_lockledger_v1_agent_proto_init() {
 		(*Change_Delete)(nil),
 	}
 	file_lockledger_v1_agent_proto_msgTypes[7].OneofWrappers = []any{}
-	file_lockledger_v1_agent_proto_msgTypes[14].OneofWrappers = []any{}
-	file_lockledger_v1_agent_proto_msgTypes[22].OneofWrappers = []any{
+	file_lockledger_v1_agent_proto_msgTypes[18].OneofWrappers = []any{}
+	file_lockledger_v1_agent_proto_msgTypes[26].OneofWrappers = []any{
 		(*Value_Bytes)(nil),
 		(*Value_Text)(nil),
 	}
-	file_lockledger_v1_agent_proto_msgTypes[24].OneofWrappers = []any{
+	file_lockledger_v1_agent_proto_msgTypes[28].OneofWrappers = []any{
 		(*Write_Bytes)(nil),
 		(*Write_Text)(nil),
 		(*Write_Delete)(nil),
 	}
-	file_lockledger_v1_agent_proto_msgTypes[25].OneofWrappers = []any{}
+	file_lockledger_v1_agent_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_lockledger_v1_agent_proto_rawDesc), len(file_lockledger_v1_agent_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   43,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
