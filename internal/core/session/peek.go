@@ -29,5 +29,5 @@ func (r *Request) sighted(it Certified) (*Request, error) {
 // ProvePeek is for the source of a sight.
 func (s Source) ProvePeek(cluster sig.Hash) *wire.PeekProof {
 	shown := new(Prover).show(s)
-	return wire.NewPeekProof(cluster, &wire.Leaf{Item: shown.Item, Path: shown.Path}, shown.Place)
+	return wire.NewPeekProof(cluster, &wire.Leaf{Item: shown.Item, Path: wire.Coded(shown.Path)}, shown.Place)
 }

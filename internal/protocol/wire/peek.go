@@ -86,7 +86,7 @@ type PeekProof struct {
 // NewPeekProof takes a leaf that is a sight.
 func NewPeekProof(cluster sig.Hash, l *Leaf, at Place) *PeekProof {
 	at.Header.Signature = sig.Signature{}
-	return &PeekProof{cluster, l.Sight(), l.Path, at}
+	return &PeekProof{cluster, l.Sight(), l.Path.Decode(), at}
 }
 
 // Code implements codec.Format.
