@@ -35,6 +35,6 @@ A client leaves a witness whose answers show no new batch, since even an idle sh
 
 **Left.**
 
-- Many `Changes` loops still slow the witnesses. A client would have to share one stream among loops with different cursors.
+- [Many `Changes` loops](many-readers.md) are paced, so they lag where watches do not.
 - A write is copied to each list that has its name, in the witness's turn. Only the room for lists bounds that, at about 4,000 for one key.
 - The agent keeps no watch between calls, so each value costs its caller a read.

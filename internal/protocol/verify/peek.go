@@ -17,7 +17,7 @@ func Peek(f *cluster.File, b []byte) (*wire.PeekProof, error) {
 		return nil, ErrCluster
 	} else if _, err := FileAt(f, p.Header.Epoch); err != nil {
 		return nil, err // before its hashes, which other rules may make in another way
-	} else if err := placed(&p.Place, p.Path.Root(p.Sight.Hash())); err != nil {
+	} else if err := placed(&p.Place, p.Path.Root(p.Hash())); err != nil {
 		return nil, err
 	}
 	return p, Certificate(f, p.Header.Shard, p.Header.Position(f.ID), &p.Certificate)

@@ -262,7 +262,7 @@ func (s *scribe) take() (*draft, error) {
 func (d *draft) content() []byte {
 	slices.SortFunc(d.entries, entry.compare)
 	entries := slices.Compact(d.entries)
-	d.footer.pageBytes, d.footer.entries = int64(len(d.pages)), int64(len(entries))
+	d.pageBytes, d.footer.entries = int64(len(d.pages)), int64(len(entries))
 	out := bytes.NewBuffer(d.pages)
 	_ = finish(out, &d.footer, slices.Values(entries), d.open) // a buffer takes all
 	return out.Bytes()

@@ -1,0 +1,17 @@
+# Many readers of the change feed
+
+**The problem.** A witness decoded and filtered every commit again for each reader, and answered each a hundred times a second. A thousand narrow feeds cut settlement to a third, and two thirds of their commits never came.
+`Watch` gave single records another way, but nothing kept a program from starting a thousand loops.
+
+| option | |
+|---|---|
+| One feed of all records for each client, shared by its loops | In a trial it cured one process, with events in 15 ms. But it sends 7 MB a second to every client, so 100 clients cost more than their 1,000 narrow feeds. And a transfer that waits for a dead shard would hold up every loop. |
+| A list of prefixes at the witness, as for `Watch` | The feed would no longer be free of state, and a client would still need a merge for each cursor. |
+| **Pace the readers, and make an answer cheap** | Built. It needs no new message, and holds however the readers are spread. |
+
+**Pacing.** After each answer a witness rests for a millisecond, and 2 ns for each byte that it has read, decoded or sent. A reader who waits gets more batches at once. A few readers never wait, since 200 ms of rest can be taken beforehand.
+
+**The sieve.** Each recent batch is read once, into its sorted names and what a reader of none of them would get. Most batches then cost a narrow reader one search and a copy of 28 bytes.
+
+**A wrong guess.** I took those two for enough. But an answer had at most one page, and the main job fills seven a second. So 200 readers of one witness, with five turns a second each, would have fallen behind for good.
+An answer now goes on through up to 16 pages while it is short. The pages that were last read from the disk are kept, since readers fall behind together.
