@@ -63,3 +63,5 @@ A test that is wrong may be replaced only by one as strict, and someone who did 
 | `books.txtar` | A line's time may be a range. | Right, since a starved machine's witnesses can be over 100 ms apart. It checks every other field as before, and `TestNoWeatherGivesABatchAWrongDate` bounds the ranges. |
 | `TestADiallerOfAnotherReleaseIsRefusedAndLogged` | It is now `TestADiallerThatLacksTheRulesIsRefusedAndLogged`, since [a later release is admitted](rolling-upgrades.md). | As strict about a program that lacks the rules. |
 | `TestAWitnessThatWasStoppedEchoesOnlyAboveItsLastEcho` | It has moved to the scenarios, where the mutants look for their tests. | Stricter. It now also fails if the witness has not resumed in its epoch, when it would prove nothing. Only the wait for the new cluster is longer, as in all scenarios. |
+| The tests of unserved time, and the simulator's check of it | They go by milliseconds, where they went by whole seconds. | Stricter. No upper bound is rounded in the claim's favour any more, one lower bound has risen from 4 s to 5, and the expected failure must now pass for 18 outages. |
+| `TestACallThatOutwaitsItsHourIsCountedAsInAWholeReplay` | It was a known case. Its replays read on for 20 s, in place of 10 minutes, and its calls wait for minutes, in place of 13. | Stricter. The calls still outlast that time, and it fails if none of them is late. It also has calls across shards, a gateway and four periods. |
