@@ -20,6 +20,7 @@ import (
 	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/host/shell"
 	"github.com/lockledger/lockledger/internal/lab/falseagent"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
@@ -36,6 +37,7 @@ func throughAgents(t testing.TB) bool {
 }
 
 func TestThroughAgents(t *testing.T) {
+	lengthy.Test(t)
 	for name, test := range map[string]func(*testing.T){
 		"jobs": TestJobs, "endings": TestEachEndingOfAJobIsToldApart, "several ids": TestACallIsDoneOnlyIfAllItsIDsAre,
 		"marks": TestMarkingNeedsAnIDAndLosesNoWrite, "kinds of job": TestAnIDIsDoneOnlyForItsOwnKindOfJob,
@@ -205,6 +207,7 @@ func TestAWorkerBehindAnAgentHasItsOwnProofs(t *testing.T) {
 }
 
 func TestAnAgentProvesThatItHeldSeveralShardsAtOneMoment(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Shards: 3, Agents: new(1)})
 	w := b.through(b.cluster.AgentAddresses(), lockledger.WithEvidence(func(e lockledger.Evidence) { t.Error("it accuses its agent:", e) }))

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/verify"
@@ -114,6 +115,7 @@ func put[N int | int64](name string, n N) lockledger.Change {
 }
 
 func TestJobs(t *testing.T) {
+	lengthy.Test(t)
 	for _, shards := range []int{1, 2} {
 		t.Run(fmt.Sprint(shards, " shards"), func(t *testing.T) {
 			b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Shards: shards})

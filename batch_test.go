@@ -11,6 +11,7 @@ import (
 
 	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/host/profiles"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/tools/inspect"
 	"github.com/lockledger/lockledger/internal/tools/local"
 )
@@ -54,6 +55,7 @@ func inEachCluster(t *testing.T, test func(b *bank, prefix string, jobs int)) {
 }
 
 func TestABatchKeepsItsOrderAmongOtherCalls(t *testing.T) {
+	lengthy.Test(t)
 	inEachCluster(t, func(b *bank, prefix string, n int) {
 		ctx, stop := context.WithCancel(b.ctx)
 		var rivals sync.WaitGroup
@@ -116,6 +118,7 @@ func (b *bank) awaitWaiterOn(name string) {
 }
 
 func TestOnlyAnEndingLetsABatchGoOn(t *testing.T) {
+	lengthy.Test(t)
 	inEachCluster(t, func(b *bank, prefix string, _ int) {
 		skipped, done := lockledger.ErrSkipped, lockledger.ErrAlreadyCommitted
 		b.batch(b.ctx, nil, nil, nil, nil)
@@ -134,6 +137,7 @@ func TestOnlyAnEndingLetsABatchGoOn(t *testing.T) {
 
 // A job that ran out of turn would be refused for good, so the last account shows whether any did.
 func TestABatchKeepsItsOrderWhileNodesDie(t *testing.T) {
+	lengthy.Test(t)
 	const jobs = 10_000
 	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Shards: 1, Gateways: new(1), Agents: new(1)})
 	victims := map[string]*local.Node{"direct": b.cluster.Coordinators[0], "gateway": b.cluster.Gateways[0], "agent": b.cluster.Agents[0]}

@@ -11,6 +11,7 @@ import (
 	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/core/session"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/tools/local"
 )
 
@@ -117,6 +118,7 @@ func TestAnObserverThatPanicsLeavesNoLockHeld(t *testing.T) {
 
 // In an outage a client sends only a few frames, and keeps further commits to itself.
 func TestACommitThatNeverLeftHasAKnownOutcome(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, shards := range []int{1, 2} {
 		b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Shards: shards})

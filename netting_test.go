@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/tools/local"
 )
 
@@ -60,6 +61,7 @@ func eachWay(b *bank, yield func(way string, b *bank)) {
 }
 
 func TestANettingJobIsAllOrNothing(t *testing.T) {
+	lengthy.Test(t)
 	for _, shards := range []int{1, 3} {
 		b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Shards: shards, Gateways: new(1), Agents: new(1)})
 		eachWay(b, func(way string, b *bank) {
@@ -84,6 +86,7 @@ func TestANettingJobIsAllOrNothing(t *testing.T) {
 }
 
 func TestAJobThatIsTooLargeHarmsNoOtherCall(t *testing.T) {
+	lengthy.Test(t)
 	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Gateways: new(1), Agents: new(1)})
 	eachWay(b, func(way string, b *bank) {
 		longNames, manyIDs := accounts(strings.Repeat("n", 200), 10_000), []lockledger.Step{lockledger.Add("a", 1)}

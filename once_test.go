@@ -12,6 +12,7 @@ import (
 	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/host/runmarks"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/tools/local"
 )
 
@@ -100,6 +101,7 @@ func (a attempt) callsOff(id lockledger.Lock, want error) {
 }
 
 func TestEachEndingOfAJobIsToldApart(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	b, issued := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Shards: 2}), time.Now().Add(-1000*time.Hour)
 	for _, a := range b.attempts() {
@@ -138,6 +140,7 @@ func TestEachEndingOfAJobIsToldApart(t *testing.T) {
 }
 
 func TestACallOffReadsTheMarksOfEarlierRuns(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	b, issued := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Shards: 2}), time.Now().Add(-time.Hour)
 	a := b.attempts()[0]
@@ -313,6 +316,7 @@ func TestCallOffWaitsForAJobThatIsUnderWay(t *testing.T) {
 
 // The cluster keeps an id for a minute beyond its retention.
 func TestADatedJobThatComesAfterTheRetentionIsRefused(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	b, issued := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Shards: 2, Retention: time.Second}), time.Now()
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)

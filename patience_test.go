@@ -9,12 +9,14 @@ import (
 
 	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/host/patient"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 	"github.com/lockledger/lockledger/internal/tools/local"
 )
 
 // The hold ends only once the plain Applys have given up.
 func TestOnlyAPatientApplyOutwaitsALongHold(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Shards: 2})
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/verify"
 	"github.com/lockledger/lockledger/internal/tools/local"
 )
@@ -72,6 +73,7 @@ func TestAPeekWaitsForNoHolder(t *testing.T) {
 
 // Each transfer adds one to both records, so neither may be seen behind a count that was known before the peek.
 func TestAPeekIsNeverOutOfDate(t *testing.T) {
+	lengthy.Test(t)
 	inTwoShards(t, func(b *bank, low, high string) {
 		var known atomic.Int64
 		raise := func(to int64) {

@@ -1,8 +1,13 @@
 package disk
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
+)
 
 func TestWhatItTakesToLoseAWriteUnnoticed(t *testing.T) {
+	lengthy.Test(t)
 	for name, want := range map[string]struct {
 		design
 		garblingLoses bool
@@ -29,6 +34,7 @@ func TestWhatItTakesToLoseAWriteUnnoticed(t *testing.T) {
 }
 
 func TestEachSafeguardIsNeeded(t *testing.T) {
+	lengthy.Test(t)
 	falseAlarm := func(c *search) bool { return c.falseAlarm }
 	for without, broken := range map[safeguard]func(*search) bool{
 		pattern:     (*search).garblingLoses,

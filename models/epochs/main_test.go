@@ -3,11 +3,13 @@ package main
 import (
 	"testing"
 
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/models/modeltest"
 )
 
 // runs.txt has the larger searches, and one for every safeguard.
 func TestRulesHoldAndSafeguardsAreNeeded(t *testing.T) {
+	lengthy.Test(t)
 	modeltest.Check(t, []string{
 		"-epochs 2 -headers 2 -restarts 1 -live",
 		"-epochs 3 -headers 2 -restarts 0",

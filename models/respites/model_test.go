@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 )
 
 func TestAHolderStopsBeforeItsLocksCanExpire(t *testing.T) {
@@ -18,6 +20,7 @@ func TestAHolderStopsBeforeItsLocksCanExpire(t *testing.T) {
 }
 
 func TestEachSafeguardIsNeeded(t *testing.T) {
+	lengthy.Test(t)
 	for _, g := range safeguards {
 		t.Run(string(g), func(t *testing.T) {
 			_, trace := model{g}.search()

@@ -3,11 +3,13 @@ package main
 import (
 	"testing"
 
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/models/modeltest"
 )
 
 // runs.txt has the larger searches, and one for every safeguard.
 func TestRulesHoldAndSafeguardsAreNeeded(t *testing.T) {
+	lengthy.Test(t)
 	modeltest.Check(t, []string{
 		"-scene locks -rogue 0 -lemma",
 		"-scene writers -rogue 1 -renewals 0 -eager -lemma",

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/core"
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/feed"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
@@ -41,6 +42,7 @@ func TestAMassDeleteLeavesNoGap(t *testing.T) {
 
 // One batch replaces 208 MiB.
 func TestAHugeBatchLeavesNoGap(t *testing.T) {
+	lengthy.Test(t)
 	const commits, perWrite = 13, wire.MaxRequest / wire.MaxValue
 	w, l := start(), lt.New(t, cluster.Generate(1, 3, 1, 1))
 	l.Ledger.RecordChanges(w.Server.Log)

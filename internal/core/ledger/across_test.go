@@ -11,6 +11,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -427,6 +428,7 @@ func TestNothingIsLeftWhateverWorkersSend(t *testing.T) {
 }
 
 func TestFactsOfAnEarlierSessionDoNothingToOneWithItsShortID(t *testing.T) {
+	lengthy.Test(t)
 	s, home, one, two := transfer(t)
 	home.must(home.decide("a", one.ref(), two.ref()), 0)
 	one.expire()

@@ -12,6 +12,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -75,6 +76,7 @@ func holds(names []string) (ops []wire.Op) {
 }
 
 func TestAnyNumberOfKeysStaysWithinTheAllowance(t *testing.T) {
+	lengthy.Test(t)
 	for name, load := range map[string]func(c *crowd, table []string){
 		"large reads": func(c *crowd, table []string) {
 			c.everyKey(200, func(int) []wire.Op { return []wire.Op{lt.Get(1, table...)} })
@@ -148,6 +150,7 @@ func TestAnyNumberOfKeysStaysWithinTheAllowance(t *testing.T) {
 
 // An undo needs the values that a batch has replaced, and a deletion takes two bytes.
 func TestDeletingEverythingAtOnceStaysWithinTheAllowance(t *testing.T) {
+	lengthy.Test(t)
 	for _, bytes := range []int{wire.LongValue - 1, wire.MaxValue} {
 		c := newCrowd(t, 0)
 		client, table := c.client(), namesIn(c.Log, "", 2*smallNode/bytes)

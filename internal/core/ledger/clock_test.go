@@ -6,6 +6,7 @@ import (
 	"time"
 
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -138,6 +139,7 @@ func TestAFastClockBesideStaleOnesDoesNotAgeTheLog(t *testing.T) {
 
 // The age may be a second ahead for each clock that differs, but must not gain on time.
 func TestClocksThatDifferDoNotAgeTheLog(t *testing.T) {
+	lengthy.Test(t)
 	for _, c := range []struct {
 		seconds []int64
 		gain    int64 // of the last clock, in each second

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -333,6 +334,7 @@ func (d *deliveries) step() {
 }
 
 func TestADatedJobIsNeverPaidTwiceWhateverTheClocksDo(t *testing.T) {
+	lengthy.Test(t)
 	seen := map[string]int{}
 	for seed := range *seeds {
 		d := &deliveries{Log: onceLog(t), t: t, rand: rand.New(rand.NewPCG(seed, 9)), rates: [3]int64{1, 1, 1}, seen: seen}

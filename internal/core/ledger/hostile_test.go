@@ -14,6 +14,7 @@ import (
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/verify"
@@ -37,6 +38,7 @@ func recordsOf(l *ledger.Ledger) string {
 // Keys of every role send operations that no honest client would, under low limits. The leader replays old
 // parcels, makes log time jump, and has batches undone. Every node must still reach the same state and honest parts.
 func TestHostileOperationsReplayAlike(t *testing.T) {
+	lengthy.Test(t)
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { hostileRun(t, rand.New(rand.NewPCG(seed, 3)), false) })
 		t.Run(fmt.Sprint(seed, " with jobs"), func(t *testing.T) { hostileRun(t, rand.New(rand.NewPCG(seed, 4)), true) })

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -34,12 +35,14 @@ func saysFreed(p ledger.Part) bool {
 
 // The reference knows no limits, so here it only makes up the frames.
 func TestLimitsActAlikeAfterUndoAndAfterLoading(t *testing.T) {
+	lengthy.Test(t)
 	actAlike(t, func(w *world) {
 		limit(w.Log, cluster.Limits{Sessions: 12, Tickets: 20, Bytes: pick(w, []int{4 << 10, 32 << 10}), Unread: 12 << 10, Silence: time.Second / 2})
 	}, "dropped")
 }
 
 func TestAllowancesActAlikeAfterUndoAndAfterLoading(t *testing.T) {
+	lengthy.Test(t)
 	actAlike(t, func(w *world) { w.allows = true })
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/base/sig"
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -110,6 +111,7 @@ func TestARefusedTransferGetsRoomBeforeLaterOnes(t *testing.T) {
 
 // A job that has been called too old may have been settled by hand since.
 func TestLeapingClocksPayNoJobTwiceAndTakeBackNoTooOld(t *testing.T) {
+	lengthy.Test(t)
 	inGaps := 0
 	for seed := range uint64(10) {
 		l, random := onceLog(t), rand.New(rand.NewPCG(seed, 1))

@@ -13,6 +13,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -77,6 +78,7 @@ func TestSessionsOfOneKeyShareALimitOnUnreadBytes(t *testing.T) {
 }
 
 func TestPartStopsGrowingOnceNoMessageHoldsIt(t *testing.T) {
+	lengthy.Test(t)
 	overfillPart(t, uint16(wire.SwampedWaitersStall)-1)
 	overfillPart(t, wire.Rules)
 }
@@ -180,6 +182,7 @@ func TestSessionsOfOneKeyShareALimitOnTickets(t *testing.T) {
 }
 
 func TestKeyStartsNoSessionBeyondItsLimit(t *testing.T) {
+	lengthy.Test(t)
 	l := newLog(t)
 	frames := slices.Repeat([]wire.Frame{l.Worker(1).Frame()}, wire.MaxSessions)
 	for i := range frames {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	"github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -16,6 +17,7 @@ import (
 var seeds = flag.Uint64("seeds", 6, "random logs for each test")
 
 func TestAgreesWithNaiveReference(t *testing.T) {
+	lengthy.Test(t)
 	eachWorld(t, *seeds, func(w *world) {
 		for range 200 {
 			w.step()
@@ -28,6 +30,7 @@ func TestAgreesWithNaiveReference(t *testing.T) {
 }
 
 func TestUndoneBatchesLeaveNoTrace(t *testing.T) {
+	lengthy.Test(t)
 	eachWorld(t, *seeds, func(w *world) {
 		for range 250 {
 			if w.step(); w.oneIn(5) {
@@ -40,6 +43,7 @@ func TestUndoneBatchesLeaveNoTrace(t *testing.T) {
 
 // Only large frames fill a group, and close requests that the group itself opens.
 func TestLargeBatchesAgreeWithNaiveReference(t *testing.T) {
+	lengthy.Test(t)
 	eachWorld(t, *seeds/2, func(w *world) {
 		for range 30 {
 			w.step()
@@ -57,6 +61,7 @@ func TestLargeBatchesAgreeWithNaiveReference(t *testing.T) {
 }
 
 func TestRefusedBatchLeavesNoTrace(t *testing.T) {
+	lengthy.Test(t)
 	eachWorld(t, *seeds, func(w *world) {
 		witness := ledger.New(w.File, 0)
 		w.replay(witness)

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -45,6 +46,7 @@ func TestAnUndoIsNoLargerThanItsOperations(t *testing.T) {
 
 // A key may have 250,000 idle sessions, so each must be small, however large it once was.
 func TestAnIdleSessionKeepsNothingOfItsPast(t *testing.T) {
+	lengthy.Test(t)
 	const requests = 20_000
 	for name, past := range map[string]func(*lt.Log, *lt.Client){
 		"parts that it has acknowledged": func(l *lt.Log, c *lt.Client) {

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -232,6 +233,7 @@ func TestOnlyItsOwnSessionReservesForAPinAndNotInAFullShard(t *testing.T) {
 
 // One key opens pins for 100 MiB in several sessions, and writes them once the shard is full.
 func TestHoardedPinsAddLittleToAFullShard(t *testing.T) {
+	lengthy.Test(t)
 	const sessions, pinsEach, records = 2, 50, wire.MaxRequest / wire.MaxValue
 	s := newShards(t)
 	l, values := s.logs[1], slices.Repeat([]string{strings.Repeat("x", wire.MaxValue)}, records)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	"github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 )
@@ -45,6 +46,7 @@ func (w *world) store(s *ledger.Snapshot) [][]byte {
 }
 
 func TestACheckpointAndItsSupplementsLoadToTheSameLedger(t *testing.T) {
+	lengthy.Test(t)
 	eachWorld(t, *seeds, func(w *world) {
 		w.pad()
 		var disk [][]byte

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -45,6 +46,7 @@ func processorTime() time.Duration {
 
 // An operation may name a request of thousands of locks in nine bytes. Walking those each time costs hundreds of times more.
 func TestRepeatedOperationsCostNoMoreForALargeRequest(t *testing.T) {
+	lengthy.Test(t)
 	const repeats = 40_000
 	cost := func(verb wire.Verb, claims int, crowded bool) time.Duration {
 		l := lt.NewShard(t, cluster.Generate(1, 3, 1, 3), 1)

@@ -25,6 +25,7 @@ import (
 	"github.com/lockledger/lockledger/internal/core/replica"
 	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/host/store"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
@@ -274,6 +275,7 @@ func proven(t *testing.T, dir, fixture string) []provenEntry {
 }
 
 func TestClusterCarriesOn(t *testing.T) {
+	lengthy.Test(t)
 	eachFixture(t, func(t *testing.T, fixture string) {
 		dir, file := unpack(t, fixture)
 		ctx, running := start(t, dir, file)

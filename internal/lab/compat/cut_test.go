@@ -10,6 +10,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	"github.com/lockledger/lockledger/internal/host/profiles"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/feed"
 	"github.com/lockledger/lockledger/internal/tools/archive"
@@ -19,6 +20,7 @@ import (
 
 // A restore goes through each released archive, from an empty cluster, to the cut that a history gives for a write.
 func TestReleasedArchivesAreRestoredByCut(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for name, root := range map[string]string{"rules 1": unzip(t, rulesOne), "rules 2": unpackClusters(t, rulesTwo)} {
 		dir := filepath.Join(root, "archive")

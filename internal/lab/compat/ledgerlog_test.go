@@ -14,6 +14,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/core/ledger"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -153,6 +154,7 @@ func readLedgerLog(r io.Reader) *ledgerLog {
 
 // Each log is named after the released test that played it, which says what the log is about.
 func TestReleasedLedgerLogsReplay(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	replay := func(name string, log io.Reader) {
 		t.Run(name, func(t *testing.T) {

@@ -20,6 +20,7 @@ import (
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	"github.com/lockledger/lockledger/internal/core/replica"
 	"github.com/lockledger/lockledger/internal/host/store"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/verify"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -99,6 +100,7 @@ func TestRules2WitnessLogReplaysFromItsFirstBatch(t *testing.T) {
 }
 
 func TestRules2ClustersServeEveryRecordAndID(t *testing.T) {
+	lengthy.Test(t)
 	eachRulesTwoCluster(t, func(t *testing.T, dir string, file *cluster.File) {
 		_, want := backedUp(dir + ".restarted.backup")
 		ctx, running := start(t, dir, file)
@@ -166,6 +168,7 @@ func checkServes(ctx context.Context, t *testing.T, c *lockledger.Client, want m
 }
 
 func TestRules2BackupIsRestored(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	root := unpackClusters(t, rulesTwo)
 	dir, old := adopt(filepath.Join(root, "stopped"))

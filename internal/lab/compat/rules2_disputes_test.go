@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/verify"
 )
@@ -59,6 +60,7 @@ func stillSays(t *testing.T, path string, got, said any) {
 }
 
 func TestRules2ArchiveProofsAndExhibitsSayWhatTheySaid(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	root := unpackClusters(t, rulesTwo)
 	archive := filepath.Join(root, "archive")

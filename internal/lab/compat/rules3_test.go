@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 )
 
@@ -32,6 +33,7 @@ func checkNodesLoad(t *testing.T, fixture string) {
 }
 
 func TestRules3ClusterAndBackupsServeEveryRecordAndID(t *testing.T) {
+	lengthy.Test(t)
 	checkClusterAndBackups(t, rulesThree, func(context.Context, *testing.T, *lockledger.Client, string) {})
 }
 
@@ -80,6 +82,7 @@ func checkClusterAndBackups(t *testing.T, fixture string, more func(ctx context.
 }
 
 func TestRules3ArchiveProofsExhibitsAndClaimSayWhatTheySaid(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	root := unpackClusters(t, rulesThree)
 	said := decode[map[string]any](string(read(root, "said.json")))

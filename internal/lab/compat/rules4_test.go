@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 )
 
@@ -20,6 +21,7 @@ const rulesFour = "testdata/rules4"
 func TestRules4NodesLoadWhatTheyHad(t *testing.T) { checkNodesLoad(t, rulesFour) }
 
 func TestRules4ClusterAndBackupsServeEveryRecordAndID(t *testing.T) {
+	lengthy.Test(t)
 	checkClusterAndBackups(t, rulesFour, func(ctx context.Context, t *testing.T, c *lockledger.Client, dir string) {
 		for _, prefix := range []string{earlyJobs, lateJobs} {
 			checkRules4Jobs(ctx, t, c, dir, prefix)
@@ -66,6 +68,7 @@ func checkRules4Jobs(ctx context.Context, t *testing.T, c *lockledger.Client, di
 }
 
 func TestRules4RestoredClusterCarriesOn(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	dir, file := adopt(filepath.Join(unpackClusters(t, rulesFour), "restored"))
 	_, want := backedUp(dir + ".backup")
@@ -85,6 +88,7 @@ func TestRules4RestoredClusterCarriesOn(t *testing.T) {
 }
 
 func TestRules4ArchiveProofsExhibitsAndClaimSayWhatTheySaid(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	root := unpackClusters(t, rulesFour)
 	checkSaid(t, root, decode[map[string]any](string(read(root, "said.json"))))

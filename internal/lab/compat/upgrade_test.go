@@ -21,6 +21,7 @@ import (
 	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/host/store"
 	"github.com/lockledger/lockledger/internal/host/store/vfs"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
 	"github.com/lockledger/lockledger/internal/tools/gather"
@@ -104,6 +105,7 @@ func (f *fuse) Err() error {
 
 // Each run gets one change further than the one before, so the upgrade is cut off, and resumed, at every step.
 func TestAnUpgradeThatIsCutOffAnywhereLosesNothing(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	k := newKilled(t)
 	before, runs := k.oldFiles(), 0
@@ -168,6 +170,7 @@ func expectRefusal(t *testing.T, err error, text string) {
 var allWitnesses = []string{"witness-0", "witness-1", "witness-2"}
 
 func TestSitesUpgradeApartAndTheClusterGoesOn(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	k := newKilled(t)
 	_, err := command(t, "witness", "--dir", k.node("witness-0"))
@@ -240,6 +243,7 @@ func TestAMajorityIsEnoughOnlyOnTheOperatorsWord(t *testing.T) {
 }
 
 func TestOnlyAMinorityOfDisksMayBeBad(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	segments := func(dir string) []string { return must(filepath.Glob(filepath.Join(dir, "log-*"))) }
 	for name, spoil := range map[string]func(dir string){

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core/session"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
@@ -53,6 +54,7 @@ func (w *world) fill(calls []*sim.Call) {
 const grown = 5 * wire.EarlierMaxRecords
 
 func TestWaiterIsServedThoughItsValuesOutgrowAMessage(t *testing.T) {
+	lengthy.Test(t)
 	w := newWorld(t, sim.Config{})
 	writer, reader := w.client(0), w.client(0)
 	writes, gates := ask(writer, sim.Exclusive, grown, fullPerCommit), ask(writer, sim.Exclusive, grown, wire.EarlierMaxRecords)
@@ -73,6 +75,7 @@ func TestWaiterIsServedThoughItsValuesOutgrowAMessage(t *testing.T) {
 }
 
 func TestWaiterThatReadsKeepsItsSessionAsItsValuesGrow(t *testing.T) {
+	lengthy.Test(t)
 	w := newWorld(t, sim.Config{})
 	writer, reader := w.client(time.Minute), w.client(time.Minute)
 	writes := ask(writer, sim.Exclusive, grown, fullPerCommit)
@@ -178,6 +181,7 @@ func TestAKeysDeadSessionsDoNotShutItOut(t *testing.T) {
 }
 
 func TestACrashLoopOfTransfersNeverUsesUpItsKeysSessions(t *testing.T) {
+	lengthy.Test(t)
 	const limit = 12
 	w := newWorld(t, sim.Config{Shards: 2})
 	w.File.Limits = func(uint16, uint64) cluster.Limits {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/liar"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -106,6 +107,7 @@ func TestAnIdleWorkersWriteIsNotOvertakenBehindItsUnsignedRead(t *testing.T) {
 // A leader is replaced once most witnesses have caught it within a second of each other.
 // Few bundles give them the chance.
 func TestALeaderThatDelaysBundlesAndHoardsCertificatesIsSoonReplaced(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	c, _ := liar.Find("stale-log-time")
 	for _, seed := range []uint64{0, 1, 2, 3, 4, 5, 6, 7, 8, 69, 130, 264} {

@@ -11,6 +11,7 @@ import (
 	"github.com/lockledger/lockledger/internal/core/replica"
 	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/core/witness"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/liar"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -58,6 +59,7 @@ func worldFor(t *testing.T, c *liar.Cheat, cfg sim.Config) *world {
 }
 
 func TestEveryCheatLeavesTheStrongestEvidence(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, c := range liar.Cheats {
 		if !c.Harmless() && c.Charge != evidence.BadGateway {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -41,6 +42,7 @@ func keepsLock(t *testing.T, lease time.Duration, readers int) bool {
 }
 
 func TestACrowdHelpsNoLeaderToStarveAHolder(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, lease := range []time.Duration{2000 * ms, 2500 * ms, 3000 * ms, 3500 * ms, 5000 * ms} {
 		for _, readers := range []int{0, 100} {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -134,6 +135,7 @@ func TestAnOldReceiptIsComparedWithTheLogOnDisk(t *testing.T) {
 
 // The leader pads a false delivery, up to the largest message that a client reads.
 func TestALieInALargeDeliveryConvicts(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, size := range []int{9 << 20, wire.MaxMessage} {
 		w := newWorld(t, sim.Config{Shards: 2})

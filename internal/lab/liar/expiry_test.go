@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 )
 
@@ -30,6 +31,7 @@ func (w *world) hoarders(n, each int) (all []*sim.Client, open func() int) {
 }
 
 func TestAnExpiryThatTakesManyBatchesIsNotHeldAgainstTheLeader(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	w := newWorld(t, sim.Config{Witnesses: 3})
 	dead, open := w.hoarders(2, 75_000)

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/liar"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
@@ -83,6 +84,7 @@ func (w *world) forkBy(c *liar.Cheat, ways [2]way, beforeLate func()) (leader *s
 }
 
 func TestAForkIsProvedByWhateverWayItsHistoriesArrive(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	c, _ := liar.Find("fork-at-failover")
 	ways := []way{{false, false}, {false, true}, {true, false}, {true, true}}
@@ -121,6 +123,7 @@ func TestAForkIsProvedByWhateverWayItsHistoriesArrive(t *testing.T) {
 
 // Neither history is in any log here.
 func TestAForkIsProvedWhateverComesBetweenItsHistories(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	c, _ := liar.Find("fork-at-failover")
 	powerCut := func(w *world) {

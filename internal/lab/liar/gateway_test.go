@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core/session"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/liar"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -66,6 +67,7 @@ func TestACarriedWriteIsNotOvertaken(t *testing.T) {
 }
 
 func TestALyingGatewayIsReportedAndGetsNobodyElseBlamed(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -138,6 +140,7 @@ func TestAGatewayCannotKeepADeadHoldersLockByRepeatingItsPleas(t *testing.T) {
 }
 
 func TestACarriedCallThatFindsNoRoomFailsAndLeavesNothing(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	w := fewSessions(t, 4)
 	other, saved, denied := w.client(0), 0, 0

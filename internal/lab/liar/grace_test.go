@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/liar"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
@@ -117,6 +118,7 @@ func (w *world) stamped(c *sim.Client) (number uint64) {
 
 // The control offers every frame at once. The cheats' delays span those that stall nothing and those that use the last instant.
 func TestLateOffersGainACheatNothing(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, c := range []struct {
 		cheat            string

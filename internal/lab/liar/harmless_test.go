@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/liar"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -36,6 +37,7 @@ func atRandom(c *liar.Cheat) bool { return strings.HasPrefix(c.Name, "random") }
 
 // The workers check each grant. Only the random cheats may cost a call, or leave evidence.
 func TestHarmlessCheatsBreakNoPromise(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, c := range liar.Cheats {
 		for seed := uint64(0); c.Harmless() && !c.Forges() && c != liar.LapsedApply && (seed == 0 || atRandom(c) && seed < 4); seed++ {

@@ -11,6 +11,7 @@ import (
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	"github.com/lockledger/lockledger/internal/core/replica"
 	"github.com/lockledger/lockledger/internal/core/session"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
@@ -221,6 +222,7 @@ func (w *world) succeed(write func() *sim.Call) {
 
 // The successor may stamp nothing until its new-view batch is certified, so no waiting write must hold that up.
 func TestALeaderThatLeavesNoRoomForBatchesStopsNoSuccessor(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for short := range uint64(3) {
 		t.Run(fmt.Sprint(short), func(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core/session"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/liar"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -107,6 +108,7 @@ func (w *world) recorded(accused *sim.Node, charge evidence.Charge) bool {
 }
 
 func TestHoldingWritesStallsEveryReplyAndIsRecorded(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, cheat := range []string{"hold-writes", "late-writes", "late-most-writes", "late-client"} {
 		for _, delay := range []time.Duration{25 * ms, 45 * ms, 500 * ms} {
@@ -179,6 +181,7 @@ func TestKeepingCertificatesOutOfTheLogHidesNoCensoring(t *testing.T) {
 
 // The client has corrected its clock by the witnesses' before the cheat begins.
 func TestALateClientIsFoundThoughItsClockIsFast(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, c := range [][2]int{{0, 100}, {-60, 100}, {30, 100}, {60, 100}, {90, 100}, {150, 100}, {30, 70}, {200, 230}, {260, 280}} {
 		fast, delay := time.Duration(c[0])*ms, time.Duration(c[1])*ms
@@ -252,6 +255,7 @@ func (w *world) twoFaced() {
 
 // In each of these a client's direct link is slow, and something else is wrong too.
 func TestBadDaysCostAnHonestLeaderNothing(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for name, trouble := range map[string]func(w *world, slow *sim.Client){
 		"nothing else": func(*world, *sim.Client) {},
@@ -353,6 +357,7 @@ func TestAFastClockAndASlowLeaderCostNoEpoch(t *testing.T) {
 }
 
 func TestALeaderThatIsCutOffFromTheClientsIsReplaced(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, busy := range []bool{false, true} {
 		w := newWorld(t, sim.Config{Witnesses: 5})
@@ -441,6 +446,7 @@ func slowest(times []time.Duration) time.Duration {
 }
 
 func TestJunkFloodsAndBackdatingCostOthersLittleAndTheLeaderNothing(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	pests(t, func(t *testing.T, w *world, pest *sim.Client) {
 		w.contend(50 * ms)
@@ -457,6 +463,7 @@ func TestJunkFloodsAndBackdatingCostOthersLittleAndTheLeaderNothing(t *testing.T
 }
 
 func TestNoKeyCanHelpALeaderToCensor(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	pests(t, func(_ *testing.T, w *world, pest *sim.Client) {
 		var victim wire.Opener

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/base/sig"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/verify"
@@ -86,6 +87,7 @@ func (w *world) nonsense() {
 
 // Each of these looks in some way like a cheat. None may earn a proof, a finding or a delay record.
 func TestAnHonestCoordinatorIsNotAccused(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for name, trouble := range map[string]func(w *world, writers, readers []*sim.Client){
 		"writers on a slow link": func(w *world, writers, _ []*sim.Client) {

@@ -9,6 +9,7 @@ import (
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	"github.com/lockledger/lockledger/internal/core/replica"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
@@ -53,6 +54,7 @@ func TestUnsignedJunkCrowdsOutNoLaterFinding(t *testing.T) {
 }
 
 func TestThreeLargeBatchesCrowdOutNoLaterProof(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	w := newWorld(t, sim.Config{})
 	for n := range 4 {
@@ -184,6 +186,7 @@ func TestPaddedNewViewsStayOutOfTheLog(t *testing.T) {
 
 // Each doubling of the attack's length may add a fixed number, and no more.
 func TestEmptyNewViewsComeToAnEnd(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, honest := range []string{"another coordinator", "the same key"} {
 		t.Run(honest, func(t *testing.T) {

@@ -7,12 +7,14 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/lab/knownbug"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/liar"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 )
 
 // A lie that arrives must be proved, however long it was on its way while its leader was being replaced.
 func TestALieThatArrivesLateIsProved(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, name := range []string{"reads-jump-write", "few-signers", "expire-holder", "fork-at-failover", "hold-writes", "reorder-frames", "invent-request", "forge-notices", "false-log-time"} {
 		for _, delay := range []time.Duration{0, 150 * ms, 600 * ms, 700 * ms, 1500 * ms} {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -42,6 +43,7 @@ func (w *world) queueUp(to []*sim.Node, frames int, ahead time.Duration, names .
 }
 
 func TestAQueueOfSecondsDelaysOnlyTheReadsOfItsRecords(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, c := range []struct{ has, down, gateways int }{{5, 0, 0}, {3, 0, 0}, {1, 2, 0}, {5, 0, 1}} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
@@ -142,6 +144,7 @@ func TestAnHonestLeaderOpensAnEpochOnALargeWriteAndALateOne(t *testing.T) {
 }
 
 func TestAReleaseBehindALateReadCostsNoLockAndNoPlace(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, c := range []struct{ has, gateways int }{{5, 0}, {3, 0}, {5, 1}, {3, 1}} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -59,6 +60,7 @@ func namesAlone() sim.Match {
 }
 
 func TestSmallWritesThatFillTheLinksCostNoEpoch(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for bandwidth, least := range map[int]int{50_000: 500, 100_000: 1500, 200_000: 1900, 1_000_000: 1990} {
 		t.Run(fmt.Sprint(bandwidth), func(t *testing.T) {
@@ -179,6 +181,7 @@ func TestALeaderThatIgnoresNamesIsRecordedAndReplaced(t *testing.T) {
 }
 
 func TestAFailoverOnFullLinksCostsOneEpoch(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	w := newWorld(t, sim.Config{})
 	epoch, saved, leader := w.Certified(0).Epoch, w.flood(300_000), w.Leader(0)

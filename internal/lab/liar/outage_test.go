@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -30,6 +31,7 @@ func between(some, others []*sim.Node) sim.Match {
 }
 
 func TestWitnessesThatWereOutOfReachAccuseNobody(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for name, trouble := range map[string]func(w *world) (end func()){
 		"a majority": func(w *world) func() { return w.Drop(between(w.Witnesses[1:], w.Servers())).Remove },

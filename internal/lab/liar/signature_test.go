@@ -14,6 +14,7 @@ import (
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/core/replica"
 	"github.com/lockledger/lockledger/internal/core/witness"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/liar"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
@@ -163,6 +164,7 @@ func (w *world) stall(witnesses ...*sim.Node) {
 }
 
 func TestAFalseSignatureIsProvedAfterEveryWitnessStops(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		runs time.Duration

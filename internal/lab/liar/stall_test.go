@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -21,6 +22,7 @@ func (w *world) stallGateway(reader *sim.Client, frames int) (read *sim.Call) {
 }
 
 func TestAStalledGatewayCostsNoCommitAndNoPlaceOfAWaiterThatMissesRespites(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	w := newWorld(t, sim.Config{Witnesses: 5, Latency: 20 * ms})
 	direct := w.client(time.Minute)
@@ -46,6 +48,7 @@ func TestAStalledGatewayCostsNoCommitAndNoPlaceOfAWaiterThatMissesRespites(t *te
 
 // Only their pleas arrive. The gateway's own bundles do too, so it has no excuse.
 func TestAStallThatIsOverKeepsNoReleasedLockAndNoUnheardGrant(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	w := newWorld(t, sim.Config{Witnesses: 5, Latency: 20 * ms})
 	direct := w.client(time.Minute)

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/liar"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -273,6 +274,7 @@ func TestAWitnessThatIsLostDuringItsCopyKeepsALargeFrameFromNoOther(t *testing.T
 
 // Two witnesses of five answer first, but a copy to either takes 1.4 s. The third has offered the frame, so it holds the batches.
 func TestALargeFrameGoesRoundAMinorityOnThinLinks(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	w := newWorld(t, sim.Config{Witnesses: 5})
 	w.Witnesses[0].Bandwidth, w.Witnesses[1].Bandwidth = 750_000, 750_000

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/core/session"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -18,6 +19,7 @@ import (
 
 // For more: go test -run RandomRuns -first 1000000000 -seeds 1000
 func TestRandomRunsAcrossShards(t *testing.T) {
+	lengthy.Test(t)
 	for n := range uint64(6) {
 		t.Run(fmt.Sprint(sim.AcrossSeeds+n), func(t *testing.T) {
 			t.Parallel()
@@ -510,6 +512,7 @@ func postponed(t *testing.T) (*sim.World, *sim.Client, *sim.Call, []string, stri
 
 // The caller gives up before the home's refusal, or after it.
 func TestACommitThatWaitsForRoomHoldsNothingOnceItsCallerGivesUp(t *testing.T) {
+	lengthy.Test(t)
 	for _, after := range []time.Duration{0, 5 * time.Second} {
 		w, c, call, names, before := postponed(t)
 		if w.Run(after); call.Ended {
@@ -525,6 +528,7 @@ func TestACommitThatWaitsForRoomHoldsNothingOnceItsCallerGivesUp(t *testing.T) {
 
 // Close waits for 2 s, and the pauses of such a commit grow to 1 s.
 func TestCloseFreesTheLocksOfACommitThatWaitsForRoom(t *testing.T) {
+	lengthy.Test(t)
 	for _, after := range []time.Duration{0, 2600 * time.Millisecond} {
 		w, c, call, names, before := postponed(t)
 		w.Run(after)

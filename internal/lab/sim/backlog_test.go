@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core/session"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -15,6 +16,7 @@ import (
 
 // The home states its commit again twice a second, and the one witness that is left gets every copy.
 func TestAShardResumesUnderABacklogOfParcels(t *testing.T) {
+	lengthy.Test(t)
 	w := start(t, sim.Config{Shards: 2})
 	c, names, values := w.AddClient(cluster.Worker, time.Second), onEachShard(w, "")[:1], []string{"x"}
 	for i := range 15 {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/lab/knownbug"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -42,6 +43,7 @@ func gapAfterBurst(t *testing.T, neededAfter time.Duration) time.Duration {
 }
 
 func TestWitnessesThatMissedABurstAreNeededWithoutAGap(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	const target = 100 * time.Millisecond
 	if gapAfterBurst(t, 30*time.Second) > target {

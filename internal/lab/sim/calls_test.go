@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core/session"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -23,6 +24,7 @@ type calls struct {
 }
 
 func TestCallsEndAlikeWithinAndAcrossShards(t *testing.T) {
+	lengthy.Test(t)
 	for name, test := range map[string]func(*calls){
 		"an Apply behind a long hold":          func(c *calls) { c.lateApply(0) },
 		"and with an outage meanwhile":         func(c *calls) { c.lateApply(65 * time.Second) },
@@ -50,6 +52,7 @@ func TestCallsEndAlikeWithinAndAcrossShards(t *testing.T) {
 
 // An Apply that was sent before an outage may run just after it, past its window, since nothing can reach it meanwhile.
 func TestAnApplyThatAnOutageCatchesIsToldTheTruth(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	const outage = 65 * time.Second
 	for n := range 48 {
@@ -234,6 +237,7 @@ func (c *calls) queuedWhileFull(reopens bool, want error, value string) {
 
 // The worker's first frame is the only one that the cluster could take again.
 func TestAnApplyWhoseReplyIsLostUntilItsSessionIsForgottenRunsOnce(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	w := start(t, sim.Config{Witnesses: 3})
 	fresh, known := w.AddClient(cluster.Worker, 0), w.AddClient(cluster.Worker, 0)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core/session"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -41,6 +42,7 @@ func TestTheReleaseOfARequestThatGaveUpIsNoCallOfItsOwn(t *testing.T) {
 
 // The outage outlasts the lease, so locks are given up beside the round that it has caught, and the next attempt may begin.
 func TestAnApplyThatAnOutageCatchesReportsTheTimeThatItTook(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	const outage = 12 * time.Second
 	for name, caught := range map[string]wire.Verb{"a pin": wire.TryPin, "a reservation": wire.Reserve, "the decision": wire.Decide, "the pin's write": wire.Commit} {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/host/store"
 	"github.com/lockledger/lockledger/internal/lab/knownbug"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -69,6 +70,7 @@ func TestWitnessRefillsOnlyPastMuchLog(t *testing.T) {
 
 // The copy of a checkpoint takes longer than the source takes between two, and the log is there to replay.
 func TestEmptyWitnessRejoinsThoughCheckpointsComeFasterThanItCopies(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	w := start(t, sim.Config{CheckpointAfter: 256 << 10, Store: store.Options{RetainBytes: 256 << 20}})
 	client, n, value, writes := w.AddClient(cluster.Worker, 0), w.Witnesses[0], strings.Repeat("x", 60_000), 0
@@ -99,6 +101,7 @@ func TestEmptyWitnessRejoinsThoughCheckpointsComeFasterThanItCopies(t *testing.T
 }
 
 func TestEmptyWitnessRefillsOverAnyLinkInTwiceItsBytesTime(t *testing.T) {
+	lengthy.Test(t)
 	const records, size = 60, 60_000
 	for _, bandwidth := range []int{100_000, 250_000, 2_500_000} {
 		t.Run(fmt.Sprint(bandwidth), func(t *testing.T) {
@@ -122,6 +125,7 @@ func TestEmptyWitnessRefillsOverAnyLinkInTwiceItsBytesTime(t *testing.T) {
 }
 
 func TestSlowWitnessIsNeededWithoutAGapOrSaysThatItIsNoSpare(t *testing.T) {
+	lengthy.Test(t)
 	const ms = time.Millisecond
 	for slow, noSpare := range map[time.Duration]bool{0: false, 50 * ms: false, 300 * ms: true, 2000 * ms: true} {
 		t.Run(fmt.Sprint(slow), func(t *testing.T) {

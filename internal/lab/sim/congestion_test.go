@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core/replica"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -79,6 +80,7 @@ func (w *congestion) finish(t *testing.T, slack int64) {
 }
 
 func TestStalledCheckpointHoldsBatchesBack(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	const records, chunk = 64, 3 * wire.MaxValue
 	for _, c := range []struct {
@@ -123,6 +125,7 @@ func TestStalledCheckpointHoldsBatchesBack(t *testing.T) {
 
 // A disk that stays slow fills the queue again each time that it drains.
 func TestSlowCheckpointHoldsBatchesBack(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	const records, inBatch = 128, 2
 	inEachRole(t, records, func(t *testing.T, w *congestion) {
@@ -148,6 +151,7 @@ func TestSlowCheckpointHoldsBatchesBack(t *testing.T) {
 
 // So no disk of a leader, however slow, holds a batch back.
 func TestLeaderWritesNoCheckpointAndGivesUpOneThatItHadBegun(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	const records = 128
 	w := &congestion{World: start(t, sim.Config{CheckpointAfter: checkpointAfter})}

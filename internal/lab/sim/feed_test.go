@@ -6,12 +6,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
 func TestTheFeedFollowsRandomRunsAcrossShards(t *testing.T) {
+	lengthy.Test(t)
 	for _, seed := range []uint64{0, 1, sim.BusySeeds + sim.GatewaySeeds + 23} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -33,6 +34,7 @@ func (w *carried) keep(calls []*sim.Call, d time.Duration) {
 func fromWorker(p *sim.Packet) bool { return p.From.Member.Credential.Role == cluster.Worker }
 
 func TestAHolderKeepsItsLockWhileAnyRouteToTheWitnessesWorks(t *testing.T) {
+	lengthy.Test(t)
 	outage := func(w *carried) {
 		each(w.Coordinators, (*sim.Node).Kill)
 		w.Run(6 * time.Second)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/lab/knownbug"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -50,6 +51,7 @@ func TestAHolderOutlastsACrowdThatOverloadsItsGateway(t *testing.T) {
 
 // No window limits pleas, so a holder's would wait behind those of the waiters.
 func TestWaitersPleasCostNoHolderItsLockInAnOverload(t *testing.T) {
+	lengthy.Test(t)
 	w := startCarried(t, 1)
 	for _, c := range w.overload(200, 4*time.Second, 45_000) {
 		c.Acquire(sim.Shared("held"))
@@ -141,6 +143,7 @@ func TestBusyHoldersMakeFewerFramesWhileTheirGatewayIsBehind(t *testing.T) {
 
 // A holder's renewal passes the crowd, but takes the requests before it along.
 func TestBusyClientsThatAllHoldLocksOutlastAnOverloadedGateway(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	var shortLeaseLost [2]bool
 	for i, workers := range []int{32, 64} {

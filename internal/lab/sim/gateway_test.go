@@ -11,6 +11,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/core/session"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -88,6 +89,7 @@ func (w *carried) forbidDirect() {
 }
 
 func TestAWorkerMovesFromAGatewayThatFails(t *testing.T) {
+	lengthy.Test(t)
 	for name, c := range map[string]struct {
 		fail func(*carried, *sim.Node)
 		gap  time.Duration

@@ -10,6 +10,7 @@ import (
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/core/replica"
 	"github.com/lockledger/lockledger/internal/host/store"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -45,6 +46,7 @@ func (w *congestion) hangCheckpoint(t *testing.T) {
 }
 
 func TestHungPeerDoesNotLetTheLogOutgrowItsRoom(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	const records = 64
 	const limit = records * wire.MaxValue * 5 / 4
@@ -66,6 +68,7 @@ func TestHungPeerDoesNotLetTheLogOutgrowItsRoom(t *testing.T) {
 }
 
 func TestStandbyWithAHungDiskTakesOver(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for name, hang := range map[string]func(*testing.T, *congestion, func()){
 		"in a checkpoint": func(t *testing.T, w *congestion, overwrite func()) {
@@ -133,6 +136,7 @@ func liveHeap() int64 {
 
 // It measures the process's heap, and so runs alone.
 func TestRefillHoldsOneLedger(t *testing.T) {
+	lengthy.Test(t)
 	const records = 256
 	const state = records * wire.MaxValue
 	for _, role := range []string{"witness", "standby"} {

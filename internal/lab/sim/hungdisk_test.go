@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 )
@@ -43,6 +44,7 @@ func largeWrites(t *testing.T, slow time.Duration) (done int) {
 }
 
 func TestAWitnessWithAHungDiskSlowsNoLargeWrites(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	healthy, hung := largeWrites(t, 0), largeWrites(t, time.Hour)
 	if hung < healthy/2 {

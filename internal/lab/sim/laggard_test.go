@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/host/store"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -110,6 +111,7 @@ func startBetweenCheckpoints(t *testing.T) (w *sim.World, client *sim.Client, re
 }
 
 func TestAWitnessOnASlowLinkCopiesAFreshCheckpoint(t *testing.T) {
+	lengthy.Test(t)
 	for name, fault := range map[string]func(source *sim.Node){
 		"no fault":            nil,
 		"the source restarts": (*sim.Node).Restart,
@@ -148,6 +150,7 @@ func TestAWitnessOnASlowLinkCopiesAFreshCheckpoint(t *testing.T) {
 }
 
 func TestACoordinatorCannotMakeAWitnessWriteACheckpoint(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	w, _, _ := startBetweenCheckpoints(t)
 	source := w.Witnesses[1]

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/host/store"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -98,6 +99,7 @@ func (l *large) replaysLittle() {
 }
 
 func TestSpareFetchesALiveSnapshot(t *testing.T) {
+	lengthy.Test(t)
 	l := startLarge(t)
 	l.failFollowers()
 	l.awaitLead(l.order[2], 200*time.Millisecond, 1)
@@ -105,6 +107,7 @@ func TestSpareFetchesALiveSnapshot(t *testing.T) {
 }
 
 func TestNoLinkCarriesTheWholeLiveSnapshot(t *testing.T) {
+	lengthy.Test(t)
 	l := startLarge(t)
 	sent, all := map[*sim.Node]int{}, 0
 	l.Tap(func(p *sim.Packet) {
@@ -124,6 +127,7 @@ func TestNoLinkCarriesTheWholeLiveSnapshot(t *testing.T) {
 }
 
 func TestSharesOfDifferentBatchesAreNotJoined(t *testing.T) {
+	lengthy.Test(t)
 	l := startLarge(t)
 	second := l.Hold(isLiveSnapshot, func(p *sim.Packet) bool { return p.Message.(*wire.Chunk).Share.N == 1 })
 	l.failFollowers()
@@ -138,6 +142,7 @@ func TestSharesOfDifferentBatchesAreNotJoined(t *testing.T) {
 }
 
 func TestStandbyFetchesALiveSnapshotOnlyIfItIsFarBehind(t *testing.T) {
+	lengthy.Test(t)
 	for missed, liveSnapshots := range map[int]int{20: 0, 75: 1} {
 		t.Run(fmt.Sprint(missed, " writes"), func(t *testing.T) {
 			l := startLargeWith(t, store.Options{RetainBytes: 64 << 20}) // so that the log is there to choose
@@ -170,6 +175,7 @@ func TestStandbyFetchesALiveSnapshotOnlyIfItIsFarBehind(t *testing.T) {
 }
 
 func TestLiveSnapshotOutlastsLostAndLateChunks(t *testing.T) {
+	lengthy.Test(t)
 	l := startLarge(t)
 	for _, n := range l.order[3:] {
 		n.Kill() // or one would be ready first
@@ -190,6 +196,7 @@ func TestLiveSnapshotOutlastsLostAndLateChunks(t *testing.T) {
 }
 
 func TestLiveSnapshotIsFetchedAgainFromAnotherWitness(t *testing.T) {
+	lengthy.Test(t)
 	for name, fail := range map[string]func(*sim.Node){"killed": (*sim.Node).Kill, "hung": (*sim.Node).Pause, "restarted": (*sim.Node).Restart} {
 		t.Run(name, func(t *testing.T) {
 			l := startLarge(t)
@@ -206,6 +213,7 @@ func TestLiveSnapshotIsFetchedAgainFromAnotherWitness(t *testing.T) {
 }
 
 func TestOnlyTheAwaitedLeaderGetsALiveSnapshotAndOnlyOnce(t *testing.T) {
+	lengthy.Test(t)
 	l := startLarge(t)
 	senders := l.Witnesses
 	askFor := func(n *sim.Node, share wire.Share) {
@@ -256,6 +264,7 @@ func TestOnlyTheAwaitedLeaderGetsALiveSnapshotAndOnlyOnce(t *testing.T) {
 
 // The sender's last batches reach no other witness, and it is cut off before the receiver can open.
 func TestLiveSnapshotHoldsNoUncertifiedBatch(t *testing.T) {
+	lengthy.Test(t)
 	l := startLarge(t)
 	sender, receiver := l.Witnesses[2], l.order[2]
 	// One other echoes the write, but cannot store it, and then forgets it.
@@ -293,6 +302,7 @@ func TestLiveSnapshotHoldsNoUncertifiedBatch(t *testing.T) {
 
 // Another spare has more of the log, but would have to copy the shard all the same.
 func TestSlowLiveSnapshotKeepsItsEpochAndItsWaiters(t *testing.T) {
+	lengthy.Test(t)
 	l := startLarge(t)
 	stale := l.order[3]
 	l.Drop(sim.From(stale), sim.Is[*wire.Fetch])
@@ -342,6 +352,7 @@ func TestSlowLiveSnapshotKeepsItsEpochAndItsWaiters(t *testing.T) {
 }
 
 func TestLeaderThatSitsOnItsLiveSnapshotsKeepsNoneFromTheNext(t *testing.T) {
+	lengthy.Test(t)
 	l := startLarge(t)
 	cheat := l.order[2]
 	l.Drop(sim.To(cheat), sim.Is[*wire.Chunk])
@@ -360,6 +371,7 @@ func TestLeaderThatSitsOnItsLiveSnapshotsKeepsNoneFromTheNext(t *testing.T) {
 
 // An offer made while the leader fetches a live snapshot is seconds old when the epoch opens. The leader has had it for no time.
 func TestLeaderThatOpensLateIsNotBlamedForEarlierOffers(t *testing.T) {
+	lengthy.Test(t)
 	l := startLarge(t)
 	early, late, next := l.AddClient(cluster.Worker, 0), l.AddClient(cluster.Worker, 0), l.order[2]
 	put(t, early, l.names[0], "x")

@@ -218,7 +218,7 @@ func search(t *testing.T, overlay, name string) string {
 	if strings.HasPrefix(name, keyed) { // random runs seldom last the minutes that some of these take
 		return fails(t, overlay, scenariosFor(name), "-failfast", "-run", "Double|OtherKey|Acknowledged|AnotherLife|AnOld|Naming|FalseOrders|Hoarded|Harmless|Gateway|Carried")
 	}
-	if catch := fails(t, overlay, scenariosFor(name), "-failfast"); catch != "" {
+	if catch := fails(t, overlay, scenariosFor(name), "-failfast", "-run", "."); catch != "" {
 		return catch
 	}
 	from := *first

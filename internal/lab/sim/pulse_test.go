@@ -6,12 +6,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
 func TestStoppedLeaderIsReplacedWithinAQuarterSecond(t *testing.T) {
+	lengthy.Test(t)
 	for name, fault := range map[string]func(w *sim.World){
 		"hung":     func(w *sim.World) { w.Leader(0).Pause() },
 		"no power": func(w *sim.World) { w.Leader(0).Crash() },
@@ -51,6 +53,7 @@ func starve(w *sim.World, mean time.Duration, nodes ...*sim.Node) {
 }
 
 func TestBadWeatherIsNotTakenForAStoppedLeader(t *testing.T) {
+	lengthy.Test(t)
 	const ms = time.Millisecond
 	for _, c := range []struct {
 		name    string
@@ -80,6 +83,7 @@ func TestBadWeatherIsNotTakenForAStoppedLeader(t *testing.T) {
 
 // No witness can tell the first long pause from a failure.
 func TestLeadersThatPauseNowAndThenCostOneEpoch(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	w := start(t, sim.Config{})
 	newSteady(w)
@@ -97,6 +101,7 @@ func TestLeadersThatPauseNowAndThenCostOneEpoch(t *testing.T) {
 }
 
 func TestLeaderIsGivenTimeForALargeExpiry(t *testing.T) {
+	lengthy.Test(t)
 	for tickets, epochs := range map[int]wire.Epoch{100: 1, 50_000: 0} {
 		t.Run(fmt.Sprint(tickets), func(t *testing.T) {
 			t.Parallel()

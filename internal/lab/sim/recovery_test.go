@@ -7,6 +7,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/lab/knownbug"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -71,6 +72,7 @@ func each(nodes []*sim.Node, f func(*sim.Node)) {
 }
 
 func TestGaps(t *testing.T) {
+	lengthy.Test(t)
 	const ms = time.Millisecond
 	for _, c := range []struct {
 		name  string
@@ -153,6 +155,7 @@ func TestAVouchAfterAnOutageOfHalfALease(t *testing.T) {
 
 // No new leader would do better here, and each change adds to the trouble.
 func TestNoStormOfEpochs(t *testing.T) {
+	lengthy.Test(t)
 	for _, c := range []struct {
 		name    string
 		latency time.Duration

@@ -10,6 +10,7 @@ import (
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/host/store"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -245,6 +246,7 @@ func TestLeaderCannotSpinThroughEpochs(t *testing.T) {
 
 // A round then takes about 3.5 s, which is longer than any of the leader's time-outs.
 func TestSlowWitnessesKeepTheirLeaderAndGoOnGranting(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for seed := range uint64(4) {
 		w := start(t, sim.Config{Seed: seed})

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 )
@@ -39,6 +40,7 @@ func TestAWitnessThatRestartsCostsAnIdleClientOnlyOneMessageFromEachNode(t *test
 
 // A message from each node to each of 7,500 clients stopped the rounds for half a second.
 func TestAWitnessThatRestartsTellsAnIdleCrowdNothingAndStallsNoReader(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	w := start(t, sim.Config{Witnesses: 3})
 	first, idle, told := w.AddClient(cluster.Worker, 0), map[*sim.Node]bool{}, 0

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 )
 
@@ -115,6 +116,7 @@ func TestRandomRuns(t *testing.T) {
 }
 
 func TestSameSeedSameRun(t *testing.T) {
+	lengthy.Test(t)
 	for seed := range uint64(3) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/lab/knownbug"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -197,6 +198,7 @@ func TestAHungWitnessKeepsALargeFrameFromNoOther(t *testing.T) {
 
 // All their replies together need a tenth of the lease, or half of it.
 func TestClientsThatShareAThinLinkGetEachReplyOnce(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, size := range []int{12_000, 60_000} {
 		w, line := start(t, sim.Config{Witnesses: 5, CheckpointAfter: 1 << 30}), &sim.Line{Bandwidth: 1_000_000}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/liar"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -99,6 +100,7 @@ func outrunSpares(t *testing.T, w *sim.World) (c *sim.Client, name string) {
 }
 
 func TestSpareLeadsOnceBothFollowersFail(t *testing.T) {
+	lengthy.Test(t)
 	var cheating sync.Map
 	cheat := liar.Cheats[slices.IndexFunc(liar.Cheats, func(c *liar.Cheat) bool { return c.Name == "alter-value" })]
 	for name, fail := range map[string]func(*sim.World, *sim.Node){

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -12,6 +13,7 @@ import (
 
 // The links are as thin for this shard as 77 MB a second are for one of a gigabyte.
 func TestAHolderOutlastsAFailoverWithNoStandby(t *testing.T) {
+	lengthy.Test(t)
 	for _, standby := range []bool{true, false} {
 		t.Run(fmt.Sprint("standby ", standby), func(t *testing.T) {
 			l := startLarge(t)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -12,6 +13,7 @@ import (
 
 // A client with the default lease holds a lock, and commits a MiB several times at once. One copy of that takes longer than the lease.
 func TestLargeWritesOnAThinUplinkCostTheirClientNoLock(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, c := range []struct{ commits, bandwidth int }{{4, 200_000}, {1, 62_000}, {2, 62_000}} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {

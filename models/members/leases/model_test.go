@@ -3,6 +3,7 @@ package leases
 import (
 	"testing"
 
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/models/explore"
 )
 
@@ -19,6 +20,7 @@ func TestPromisesHold(t *testing.T) {
 }
 
 func TestEachSafeguardIsNeeded(t *testing.T) {
+	lengthy.Test(t)
 	explore.Needs(t, stopEndsRespites, twoNew, cleanSlate)
 	explore.Needs(t, onlyGood, scene{2, true}.model, cleanSlate)
 	explore.Needs(t, onlyListed, scene{2, true}.model, cleanSlate)

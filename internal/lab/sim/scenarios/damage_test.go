@@ -13,6 +13,7 @@ import (
 	"github.com/lockledger/lockledger/internal/host/store"
 	"github.com/lockledger/lockledger/internal/host/store/memfs"
 	"github.com/lockledger/lockledger/internal/host/store/vfs"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 )
@@ -41,6 +42,7 @@ func makeVersion2(dir vfs.Dir, files []vfs.Entry) error {
 // Each file is damaged in turn, and the power is cut at each step of setting the disk
 // aside. An older log that opened as sound would hide that the witness has lost data.
 func TestDamagedDiskComesBackEmptyOrWhole(t *testing.T) {
+	lengthy.Test(t)
 	w := newWorld(t, sim.Config{CheckpointAfter: 16 << 10, Store: store.Options{SegmentBytes: 8 << 10, RetainBytes: 32 << 10}})
 	client, n := w.AddClient(cluster.Worker, 0), w.Witnesses[0]
 	const writes = 30

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core/session"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/job"
@@ -91,6 +92,7 @@ func (j *datedJob) check(paid int) error {
 
 // The clocks race, so that ids are forgotten within seconds, and are set back. Nodes restart meanwhile.
 func TestDatedJobsEndOnceUnderWrongClocks(t *testing.T) {
+	lengthy.Test(t)
 	for run := range uint64(3) {
 		t.Run(fmt.Sprint(run), func(t *testing.T) {
 			t.Parallel()

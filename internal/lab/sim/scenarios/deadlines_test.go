@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core/session"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -93,6 +94,7 @@ func TestAnOverloadedClientRefusesCallsAndKeepsTheRestInOrder(t *testing.T) {
 
 // The calls that fail in an outage, and its backlog, are no sign of an overload.
 func TestNoCallIsRefusedAfterAnOutageThatOutlastsItsDeadline(t *testing.T) {
+	lengthy.Test(t)
 	const ms = time.Millisecond
 	for _, c := range []struct{ outage, deadline, every time.Duration }{
 		{250 * ms, 100 * ms, ms}, // too short for an answer to be overdue
@@ -187,6 +189,7 @@ func expectNoRefusal(t *testing.T, w *sim.World, calls []*sim.Call) {
 
 // A line that stops growing is no overload, however long it is.
 func TestNoCallIsRefusedInABurstOrAQueueThatEndsInTime(t *testing.T) {
+	lengthy.Test(t)
 	for name, c := range map[string]struct {
 		calls int
 		claim func(n int) wire.Claim

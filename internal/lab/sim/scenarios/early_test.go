@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core/session"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
@@ -71,6 +72,7 @@ func handOffs(t *testing.T, w *sim.World, n, each int) int {
 }
 
 func TestAHotRecordChangesHandsWithoutWaitingForFarWitnesses(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, trip := range []time.Duration{0, 2 * time.Millisecond, 10 * time.Millisecond} {
 		t.Run(trip.String(), func(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -27,6 +28,7 @@ func loseLog(n *sim.Node) {
 // A majority of a changed set loses its logs, and the others lack the last write. The emptied witnesses start as learners, as newcomers do.
 // The order that they then hear of is one that waits or, in a later shard, the very change that brought them in.
 func TestEmptiedWitnessesDoNotPassForNewcomers(t *testing.T) {
+	lengthy.Test(t)
 	for i, tc := range []struct {
 		set, left, emptied, away, waiting []int
 		empty                             func(*sim.Node)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -94,6 +95,7 @@ func TestADecisionReachesAShardThatRestartsWithNoOldCounterpart(t *testing.T) {
 }
 
 func TestAChangeCountsOnNoHungDisk(t *testing.T) {
+	lengthy.Test(t)
 	for _, role := range []cluster.Role{cluster.Witness, cluster.Coordinator} {
 		for _, when := range []string{"before the order", "while it waits"} {
 			t.Run(role.String()+" "+when, func(t *testing.T) {

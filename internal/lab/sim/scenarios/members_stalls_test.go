@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -14,6 +15,7 @@ import (
 func handsOver(p *sim.Packet) bool { return sim.Is[*wire.StopSigned](p) || sim.Is[*wire.HandOver](p) }
 
 func TestAHolderOutlastsAHandOverThatStalls(t *testing.T) {
+	lengthy.Test(t)
 	for name, stalls := range map[string]func(*sim.World, *sim.Packet) bool{
 		"at the stop":            func(_ *sim.World, p *sim.Packet) bool { return handsOver(p) },
 		"before the first epoch": func(w *sim.World, p *sim.Packet) bool { return w.File.Set() != 0 && sim.Is[*wire.Proposed](p) },

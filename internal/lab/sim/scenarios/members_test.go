@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -49,6 +50,7 @@ func withVersion(order *cluster.Fixture, version uint32) *cluster.Fixture {
 }
 
 func TestAChangeCostsNoLockAndLittleTime(t *testing.T) {
+	lengthy.Test(t)
 	for _, to := range [][]int{{0, 1, 3}, {3, 4, 5}, {0, 1, 2, 3, 4}, {2, 1, 0}} {
 		t.Run(fmt.Sprint(to), func(t *testing.T) {
 			w, c := written(t, sim.Config{Shards: 2})

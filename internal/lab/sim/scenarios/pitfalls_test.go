@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core/ledger"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
@@ -178,6 +179,7 @@ func TestRenewalThatOnlyTheOldLeaderSawCountsForNothing(t *testing.T) {
 }
 
 func TestWallClockJumpsDisturbNoLock(t *testing.T) {
+	lengthy.Test(t)
 	for _, whose := range []string{"holder", "waiter", "newcomer", "coordinator", "witness", "all witnesses"} {
 		for _, jump := range []time.Duration{time.Hour, -time.Hour} {
 			t.Run(fmt.Sprint(whose, " ", jump), func(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core/access"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -73,6 +74,7 @@ func expiring(w *sim.World, d time.Duration) *sim.Client {
 }
 
 func TestAKeyThatExpiresDuringAnOutageIsRefusedAfterIt(t *testing.T) {
+	lengthy.Test(t)
 	for name, outage := range outages {
 		for _, gateways := range []int{0, 1} {
 			for _, wrong := range []time.Duration{0, -2 * time.Hour, 2 * time.Hour} {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core/session"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -44,6 +45,7 @@ func refusedWith(t *testing.T, call *sim.Call, want error) {
 
 // The World fails if any secret reaches a spy. While the leader is not heard, the witnesses deliver too.
 func TestAlteredClientsLearnNothingOutsideTheirPrefixes(t *testing.T) {
+	lengthy.Test(t)
 	w := newWorld(t, sim.Config{Shards: 2})
 	direct := w.AddClient(cluster.Worker, 0)
 	gateway := w.AddGateway()

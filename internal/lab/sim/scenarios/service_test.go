@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/lab/knownbug"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
@@ -46,6 +47,7 @@ func judged(t *testing.T, w *sim.World, kept service.Collection) *service.Record
 }
 
 func TestUnservedSecondsAreNeverMoreThanTheProvidersOwnOutage(t *testing.T) {
+	lengthy.Test(t)
 	const s = time.Second
 	down := func(w *sim.World, d time.Duration) {
 		onEach(w.Coordinators, (*sim.Node).Kill)
@@ -208,6 +210,7 @@ func TestAnOutageOfOneShardNamesItAndItsCoordinator(t *testing.T) {
 }
 
 func TestAnOutageIsCountedAcrossAChangeOfAllWitnesses(t *testing.T) {
+	lengthy.Test(t)
 	w, _ := serving(t, sim.Config{Shards: 2})
 	began, kept := w.Now(), service.Collection{}
 	idle := w.Drop(sim.From(w.Coordinators...), sim.IsBatch)
@@ -344,6 +347,7 @@ func TestAConvictionIsStatedOnceThroughRestarts(t *testing.T) {
 
 // Faults of the provider and of the witnesses overlap at random, under load. Each statement is held against what was true then.
 func TestEachStatedSecondIsTrue(t *testing.T) {
+	lengthy.Test(t)
 	for n := range uint64(6) {
 		t.Run(fmt.Sprint(n), func(t *testing.T) {
 			rng := rand.New(rand.NewPCG(*seed, n))

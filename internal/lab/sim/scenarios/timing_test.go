@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core/session"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -21,6 +22,7 @@ var timings = flag.Uint64("timings", 6, "how many seeds TestTimingAloneMisleadsN
 // Coordinators hold and repeat what they send and get, for about a lease, and fail over. Each commit
 // appends its name to its records, so the last values show exactly which were saved.
 func TestTimingAloneMisleadsNoWorker(t *testing.T) {
+	lengthy.Test(t)
 	for seed := range *timings {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

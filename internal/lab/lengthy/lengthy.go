@@ -1,5 +1,5 @@
-// Package slow keeps the longest tests out of a plain `go test ./...`, which should take under five minutes on four cores.
-package slow
+// Package lengthy keeps the longest tests out of a plain `go test ./...`, which should take under five minutes on four cores.
+package lengthy
 
 import (
 	"flag"
@@ -10,6 +10,6 @@ import (
 func Test(t *testing.T) {
 	t.Helper()
 	if flag.Lookup("test.run").Value.String() == "" {
-		t.Skip("slow; give -run . or its name")
+		t.Skip("lengthy; give -run . or its name")
 	}
 }
