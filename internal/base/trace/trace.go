@@ -23,17 +23,18 @@ type Kind int64
 
 // The kinds of event.
 const (
-	Reached  Kind = iota // batch, core.Stage, nanoseconds that the stage counts
-	Came                 // batch, Message
-	Left                 // batch, Message
-	Wrote                // the last batch in a write of the log, when that began, bytes
-	Saved                // bytes of a checkpoint or a supplement
-	SlowDisk             // DiskCall, when it began
-	Paused               // since when the process has not run
-	Phase                // of a benchmark: its number, when it ends, grants a second
-	Transfer             // when it was due, called and granted; the batches of its grant and its commit; 1 if it queued for a lock
-	Used                 // see Usage
-	Stolen               // nanoseconds that the host has taken from the machine, on Linux
+	Reached   Kind = iota // batch, core.Stage, nanoseconds that the stage counts
+	Came                  // batch, Message, the witness of a countersignature
+	Left                  // likewise
+	Wrote                 // the last batch in a write of the log, when that began, bytes
+	Saved                 // bytes of a checkpoint or a supplement
+	SlowDisk              // DiskCall, when it began
+	Paused                // since when the process has not run
+	Phase                 // of a benchmark: its number, when it ends, grants a second
+	Transfer              // when it was due, called and granted; the batches of its grant and its commit; 1 if it queued for a lock
+	Used                  // see Usage
+	Stolen                // nanoseconds that the host has taken from the machine, on Linux
+	Collected             // when a garbage collection ended
 )
 
 // Message is one that a round waits for.

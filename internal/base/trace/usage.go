@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime/metrics"
+	"runtime/debug"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -25,7 +25,10 @@ const (
 	Switches // how often a thread has gone to sleep
 )
 
-var sockets [Sends + 1]atomic.Int64
+var (
+	sockets     [Sends + 1]atomic.Int64
+	collections int64 // at the last noteUsage
+)
 
 // Socket ends a read or a write that never waits, which began at a time from Now.
 func Socket(use Usage, began int64) {
@@ -40,10 +43,12 @@ func Socket(use Usage, began int64) {
 func noteUsage() {
 	var u syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &u) // it fails only on a bad argument
-	cycles := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}}
-	metrics.Read(cycles)
-	Note(Used, u.Utime.Nano(), u.Stime.Nano(), runnable(), sockets[Sending].Load(), sockets[Receiving].Load(), sockets[Sends].Load(),
-		int64(cycles[0].Value.Uint64()), u.Nvcsw)
+	var gc debug.GCStats
+	if debug.ReadGCStats(&gc); gc.NumGC > collections {
+		collections = gc.NumGC
+		Note(Collected, gc.LastGC.UnixNano())
+	}
+	Note(Used, u.Utime.Nano(), u.Stime.Nano(), runnable(), sockets[Sending].Load(), sockets[Receiving].Load(), sockets[Sends].Load(), collections, u.Nvcsw)
 	var ticks int64
 	if b, err := os.ReadFile("/proc/stat"); err == nil {
 		var other string

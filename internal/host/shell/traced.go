@@ -21,7 +21,7 @@ func traced(kind trace.Kind, m wire.Message) {
 	case *wire.Completion:
 		note(m.Header.Index, trace.Header)
 	case *wire.Countersigned:
-		note(m.Index, trace.Countersignature)
+		trace.Note(kind, int64(m.Index), int64(trace.Countersignature), int64(m.Witness))
 	case *wire.Delivery:
 		if len(m.Certificate.Signers) > 0 {
 			note(m.Header.Index, trace.Delivery)

@@ -60,10 +60,12 @@ func load(dir string) (*run, error) {
 		}
 		r.add(events)
 	}
-	if len(r.phases) == 0 || len(r.witnesses) == 0 {
+	if *apart {
+		r.align()
+	}
+	if r.joinAll(); len(r.phases) == 0 || len(r.witnesses) == 0 {
 		return nil, errors.New("the directory lacks the trace of a benchmark or of a witness")
 	}
-	r.joinAll()
 	return r, nil
 }
 
@@ -79,8 +81,6 @@ func (r *run) add(events []trace.Event) {
 	p := &process{role: "other", events: events}
 	for _, e := range events {
 		switch stage := core.Stage(e.Values[1]); {
-		case e.Kind == trace.Phase && int(e.Values[0]) == len(r.phases):
-			r.phases = append(r.phases, phase{e.At, e.Values[1], e.Values[2]})
 		case e.Kind == trace.Transfer:
 			p.role = "load"
 		case e.Kind == trace.Reached && stage == core.Certified:
@@ -107,6 +107,9 @@ var witnessStages = map[core.Stage]int{core.Checked: checked, core.Echoed: began
 
 // join files an event of the nth witness, or with -1 of another process. Only the first of its kind counts.
 func (r *run) join(n int, e *trace.Event) {
+	if e.Kind == trace.Phase && int(e.Values[0]) == len(r.phases) {
+		r.phases = append(r.phases, phase{e.At, e.Values[1], e.Values[2]})
+	}
 	if e.Kind > trace.Wrote {
 		return
 	}

@@ -4,7 +4,7 @@
 //	LOCKLEDGER_TRACE=/dev/shm/t lockledger bench --workload workloads/harborline.json
 //	go run ./internal/lab/timeline /dev/shm/t
 //
-// It takes the processes' clocks to agree. journal/where-the-time-goes.md explains the tables.
+// journal/where-the-time-goes.md explains the tables.
 package main
 
 import (
@@ -17,13 +17,16 @@ import (
 	"github.com/lockledger/lockledger/internal/base/trace"
 )
 
-var terse = flag.Bool("terse", false, "print each table on one line, without its labels")
+var (
+	terse = flag.Bool("terse", false, "print each table on one line, without its labels")
+	apart = flag.Bool("apart", false, "the processes ran on separate machines, so set their clocks by the leader's")
+)
 
 func main() {
 	flag.Parse()
 	r, err := load(flag.Arg(0))
 	if err != nil {
-		fmt.Fprintln(os.Stderr, "usage: timeline [-terse] DIR:", err)
+		fmt.Fprintln(os.Stderr, "usage: timeline [-terse] [-apart] DIR:", err)
 		os.Exit(1)
 	}
 	for _, p := range r.phases {

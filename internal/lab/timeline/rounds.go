@@ -86,9 +86,9 @@ func (b *batch) charge(to *[waits]int64, from, until int64, first int) {
 }
 
 type transfer struct {
-	took   int64
-	queued bool
-	waits  [waits]int64
+	due, took int64
+	queued    bool
+	waits     [waits]int64
 }
 
 func (r *run) transfers(p phase) (all []transfer) {
@@ -98,7 +98,7 @@ func (r *run) transfers(p phase) (all []transfer) {
 			if e.Kind != trace.Transfer || !p.has(due) {
 				continue
 			}
-			t, first := transfer{took: e.At - due, queued: e.Values[5] != 0}, forBatch
+			t, first := transfer{due: due, took: e.At - due, queued: e.Values[5] != 0}, forBatch
 			if t.queued {
 				first = forLock
 			}
@@ -114,9 +114,28 @@ func (r *run) transfers(p phase) (all []transfer) {
 	return all
 }
 
+// met returns the share of transfers that were under way in the last 10 ms of a collection in some process of a role.
+func (r *run) met(role string, transfers []transfer) string {
+	var ends []int64
+	for _, process := range r.processes {
+		for _, e := range process.events {
+			if e.Kind == trace.Collected && process.role == role {
+				ends = append(ends, e.Values[0])
+			}
+		}
+	}
+	n := 0
+	for _, t := range transfers {
+		if slices.ContainsFunc(ends, func(end int64) bool { return t.due < end && t.due+t.took > end-1e7 }) {
+			n++
+		}
+	}
+	return fmt.Sprintf("%d%%", 100*n/len(transfers))
+}
+
 // transfersOf says what transfers have waited for, in both of their rounds together.
 func (r *run) transfersOf(p phase) table {
-	all, t := r.transfers(p), table{{"a transfer's ms"}, {"at least"}, {"share that queued for a lock"}}
+	all, t := r.transfers(p), table{{"a transfer's ms"}, {"at least"}, {"share that queued for a lock"}, {"that met the leader's collector"}, {"that met the load's"}}
 	for _, name := range waitNames {
 		t = append(t, []string{name})
 	}
@@ -138,7 +157,7 @@ func (r *run) transfersOf(p phase) table {
 				sums[i] += float64(wait) / float64(len(some))
 			}
 		}
-		column := []string{band.name, fmt.Sprintf("%.1f", float64(some[0].took)/1e6), fmt.Sprintf("%.0f%%", queued)}
+		column := []string{band.name, fmt.Sprintf("%.1f", float64(some[0].took)/1e6), fmt.Sprintf("%.0f%%", queued), r.met("leader", some), r.met("load", some)}
 		for _, sum := range sums {
 			column = append(column, ms(sum))
 		}

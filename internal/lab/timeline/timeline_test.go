@@ -37,11 +37,22 @@ func TestATransfersTimeIsChargedAlongTheDecidingWitness(t *testing.T) {
 		r.add(events)
 	}
 	r.joinAll()
-	want := transfer{took: 210, queued: true, waits: [waits]int64{
+	want := transfer{due: 90, took: 210, queued: true, waits: [waits]int64{
 		forWorker: 3, forLock: 7, forBatch: 5, forProposal: 8, forEchoes: 10, forReplay: 2, forDisk: 20, forSync: 60,
 		forCertificate: 40, forDelivery: 20, forCaller: 35,
 	}}
 	if got := r.transfers(r.phases[0]); !slices.Equal(got, []transfer{want}) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
+func TestClocksAreSetByTheQuickestMessages(t *testing.T) {
+	const ahead = 5000
+	r, vote := new(run), int64(trace.Countersignature)
+	r.add([]trace.Event{event(105, trace.Reached, 1, int64(core.Sent), 5), event(160, trace.Came, 1, vote, 2), event(300, trace.Came, 1, vote, 0)})
+	r.add([]trace.Event{event(ahead+110, trace.Came, 1, int64(trace.Proposal)), event(ahead+140, trace.Wrote, 1, ahead+120), event(ahead+150, trace.Left, 1, vote, 2)})
+	r.align()
+	if got, want := r.processes[1].events[1], event(140, trace.Wrote, 1, 120); got != want {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }
