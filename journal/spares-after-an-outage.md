@@ -1,6 +1,6 @@
 # Spares after an outage
 
-**Problem.** We killed every node of eight shards with 30 million records, [on separate machines](where-the-time-goes-on-separate-machines.md), and started them 2 s later.
+**Problem.** We killed every node of eight shards with 30 million records, [on separate machines](limits-on-separate-machines.md#faults), and started them 2 s later.
 The first grants came after 5 s, but the shards then served a fraction of their load for 9 s more. The coordinator whose log we read had begun to copy six shards that it was a spare for.
 It grew to 13.5 GiB, and the median coordinator took in 189 MB a second beside the shard that it led. One with the memory that [the manual](../docs/shards.md#coordinators) asks for would have been killed.
 

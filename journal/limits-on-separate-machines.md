@@ -1,0 +1,64 @@
+# Limits on separate machines
+
+These runs used [the machines of the main job's table](where-the-time-goes-on-separate-machines.md), whose hosts took up to 5 cores from single ones. The questions were:
+
+1. Do eight shards carry 3 million grants a second on 30 million records, with a p99 of 100 ms? If not, what is full?
+2. Does a round get shorter with Reno, or with fewer batches or frames?
+3. Do 100,000 workers get the peak?
+4. What does each fault cost at the full load, and for how long? That includes every node being killed with 30 million records in one shard, which needs seven machines of 32 GiB.
+5. What does a real hour of the main job's log cost [the archive and the book](the-book.md)? That has seven machines of its own.
+
+Each figure is one run, and these are all the runs. None had a wrong answer. A latency is a transfer's in ms, at the median part.
+
+## Eight shards
+
+There were 40 witnesses with 4 cores, and 8 coordinators and 24 loads with 8, on `growth-even.json` with 250,000 workers. The build was bc833239.
+
+| clients | offered | served | p50 | p99 | frames a second at a leader | a batch's wait for its replay |
+|---|---|---|---|---|---|---|
+| 160 | 600,000 | all | 90 | 352 | 15,000 | 8 |
+| | 2,000,000 | 1,389,000 | 1,600 | 4,000 | 8,000 | 43 |
+| | 3,000,000 | 1,255,000 | 11,000 | 16,500 | 8,700 | 32 |
+| 24 | 1,000,000 | all | 48 | 130 | 4,800 | 6 |
+| | 2,000,000 | 1,755,000 | 530 | | 2,600 | 18 |
+
+**The target is missed, and the witnesses' one replay thread is what is full.** It took 3 to 7 ms for a batch of about 1,700 grants, and 13 of the 40 witnesses fell over a second behind.
+Three million need under 2.7 µs a grant from the third quickest witness of every shard, since each worker soon waits for the slowest shard.
+Seven transfers in eight cross shards, and take no express steps: the general steps were 40% of a replay, for a tenth of the jobs.
+
+Below that peak, frames are the cost. "Time four levers in turns on separate machines" switched these every 2 s at 800,000 grants a second with 160 clients. Each figure is the p50 of one turn.
+
+| | |
+|---|---|
+| as it was | 120, 117, 132, 130 |
+| **a session sends at most two frames in a round** | 103, 96, 96, 111 |
+| each session paces itself as if it were its client's only one | 146, 144, 143, 164 |
+| batches 2 ms apart | 113, 125, 115, 129 |
+| Reno in place of BBR | 110, 120, 118, 132 |
+
+## Workers
+
+| behind eight agents, at 120,000 | served | p50 | p99 | |
+|---|---|---|---|---|
+| 100,000 workers on 24 machines, and agents with 4 cores | 115,000 | 105 | 590 | 440 calls failed, on a load that lost 5.5 cores and took its agents for silent. |
+| 25,000, before an agent is killed | 118,000 | 100 | 1,100 | The hosts took 5 cores from two agents. |
+| the 10 s after that | 114,000 | 64 | 3,600 | 183 calls failed. The rate stayed over 109,000 in every second, and the median part's p99 was as before after 1 s. |
+
+That cluster was too disturbed to show what the kill costs in latency. Before it, an honest leader lost its epoch: three witnesses found that it had left a write unstamped for 10 to 19 ms, with a tolerance of 5.
+
+Two more runs never began. The benchmark's loading asked the agents for more than one key's share, and took their refusal for a failure. It now waits.
+
+## Faults
+
+These had one shard and 16 direct clients, on 396c9060. No call failed in them.
+
+| fault | longest gap | the p99 is normal | target |
+|---|---|---|---|
+| the leader is killed in the middle of the burst | 94 ms | after 1 s, in which it was 167 | 500 ms: met |
+| two witnesses miss the burst, and a third hangs 8 s after their return | 65 ms | when the burst's backlog had gone, 12 s after it | 250 ms: met |
+| a witness that runs for 100 ms of every 400 is needed, after 8 s of that | 3.1 s | never: 85,000 of 120,000 are served | 250 ms: missed |
+
+Without two witnesses the burst fell to 311,000, since every round then waited for one whose host took 3 cores.
+
+With eight shards and 30 million records, every node was killed after 12 s at 1.75 million, and started 2 s later. The first grants came after 5 s, and the load's rate after 14. 870 holders lost their locks.
+That found [a bug in the calling of spares](spares-after-an-outage.md).
