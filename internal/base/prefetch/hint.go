@@ -22,9 +22,3 @@ func Start[T any](list []T) {
 func Grown(list []byte, n int) {
 	hint(uintptr(unsafe.Pointer(unsafe.SliceData(list)))+uintptr(len(list)+reach-n), n) //nolint:gosec // likewise
 }
-
-// Span asks for each line of so many bytes from p on.
-func Span[T any](p *T, bytes int) {
-	at := uintptr(unsafe.Pointer(p)) //nolint:gosec // likewise
-	hint(at, bytes+int(at%line))
-}

@@ -48,8 +48,6 @@ func (r *record) inPlace() sig.InPlace {
 	return sig.InPlace{Sum: &r.head, Bytes: (*[128]byte)(unsafe.Pointer(&r.last))} //nolint:gosec // the constant above shows that it has them
 }
 
-func (t *table) stride() int { return recordSize + int(t.room) }
-
 // fetchWhole loads records and what probably lies beside them, without waiting to learn how much that is.
 // The fewer instructions a record takes, the more misses overlap, so there is no inner loop.
 func (t *table) fetchWhole(records []*record) (sum byte) {

@@ -44,21 +44,26 @@ func (l *Ledger) fetchGroup() {
 	for i := range a.group {
 		a.needReleased(&a.group[i])
 	}
-	a.released.begin(a.lones[0], recordSize)
-	a.committed.begin(a.lones[1], l.table.stride())
+	for _, t := range a.lones[0] {
+		a.held = t.appendRecords(a.held)
+	}
+	for _, t := range a.lones[1] {
+		a.valued = t.appendRecords(a.valued)
+	}
 	for _, req := range a.requests {
 		sum += req.fetch()
 	}
-	absent := 0
+	absent := len(a.valued) + len(a.hashes)
 	for i := range a.hashes {
-		if l.table.guess(&a.hashes[i]) == nil {
-			absent++
+		if r := l.table.guess(&a.hashes[i]); r != nil {
+			a.valued = append(a.valued, r)
 		}
 	}
-	if absent > 0 {
+	if absent -= len(a.valued); absent > 0 {
 		sum += l.table.fetchFree(absent)
 		l.hashBlanks(absent)
 	}
+	lone := len(a.held)
 	for _, req := range a.requests {
 		l.needClaims(req.claims[:min(len(req.claims), fetchedClaims)])
 	}
@@ -66,72 +71,10 @@ func (l *Ledger) fetchGroup() {
 		sum += byte(l.lone(n).made)
 	}
 	prefetch.Keep(sum)
-	l.fetchRecords()
+	l.fetchRecords(lone)
 	l.fetchNeighbours()
-	a.closers, a.requests, a.lones[0], a.lones[1], a.valued = a.closers[:0], emptied(a.requests), a.lones[0][:0], a.lones[1][:0], a.valued[:0]
-	a.asked, a.arrived = 0, 0
-	l.reach(0)
-}
-
-// stream is records that will be needed in this order.
-type stream struct {
-	records []*record
-	asked   int
-	bytes   int // of each
-}
-
-func (s *stream) begin(requests []*lone, bytes int) {
-	s.records, s.asked, s.bytes = s.records[:0], 0, bytes
-	for _, t := range requests {
-		s.records = t.appendRecords(s.records)
-	}
-	for range endsAhead {
-		s.ask()
-	}
-}
-
-func (s *stream) ask() {
-	if s.asked < len(s.records) {
-		prefetch.Span(s.records[s.asked], s.bytes)
-		s.asked++
-	}
-}
-
-func (l *Ledger) reach(end int) {
-	a := &l.ahead
-	if end > a.arrived {
-		l.arrive(end)
-	}
-	for a.asked = max(a.asked, a.arrived); a.asked < min(end+drawsAhead, len(a.hashes)); a.asked++ {
-		if r := a.hashes[a.asked].guess; r != nil {
-			prefetch.Span(r, l.table.stride())
-		}
-	}
-}
-
-func (l *Ledger) arrive(end int) {
-	a, sum := &l.ahead, byte(0)
-	l.hashEntries()
-	end = min(max(end, a.arrived+stretch), len(a.hashes))
-	for i := a.arrived; i < end; i++ {
-		if r := a.hashes[i].guess; r != nil {
-			a.valued = append(a.valued, r)
-		}
-	}
-	l.fetchRecords()
-	for _, r := range a.valued {
-		if r.queue == 0 {
-			continue
-		}
-		if newest := l.queues[r.queue].Newest(); newest != nil {
-			sum += byte(newest.Ticket)
-		} else {
-			prefetch.Soon(l.lone(r.queue))
-		}
-	}
-	prefetch.Keep(sum)
 	l.needHeads(a.valued)
-	a.valued, a.arrived = a.valued[:0], end
+	a.closers, a.requests, a.lones[0], a.lones[1], a.valued = a.closers[:0], emptied(a.requests), a.lones[0][:0], a.lones[1][:0], a.valued[:0]
 }
 
 // hashBlanks works out the content with which the chains of so many new names will begin. The hashes are ready after the next Flush.
@@ -205,7 +148,7 @@ func (l *Ledger) needClaims(claims []claim) {
 }
 
 // fetchRecords fetches the records that are needed, and then what they lead to. The first few held ones are lone, and lead nowhere.
-func (l *Ledger) fetchRecords() {
+func (l *Ledger) fetchRecords(lone int) {
 	a, sum := &l.ahead, byte(0)
 	for _, r := range a.held {
 		sum += r.fetch()
@@ -216,7 +159,7 @@ func (l *Ledger) fetchRecords() {
 			sum += l.table.changes[r.slot]
 		}
 	}
-	for _, r := range a.held {
+	for _, r := range a.held[lone:] {
 		sum += prefetch.Value(&l.queues[r.queue])
 	}
 	for _, r := range a.valued {
@@ -235,6 +178,17 @@ func (l *Ledger) fetchRecords() {
 // fetchNeighbours fetches the other tickets that the group's steps will meet, and then the requests of those that they may grant.
 func (l *Ledger) fetchNeighbours() {
 	a, sum := &l.ahead, byte(0)
+	for i := range a.hashes {
+		r := a.hashes[i].guess
+		if r == nil || r.queue == 0 {
+			continue
+		}
+		if newest := l.queues[r.queue].Newest(); newest != nil {
+			a.before = append(a.before, newest)
+		} else {
+			prefetch.Soon(l.lone(r.queue))
+		}
+	}
 	for _, req := range a.requests {
 		for i := range req.claims[:min(len(req.claims), fetchedClaims)] {
 			if c := req.claims[i].Previous(); c != nil {
@@ -261,6 +215,6 @@ func (l *Ledger) fetchNeighbours() {
 // fetchRest fetches the records of a long request that its group has left out.
 func (l *Ledger) fetchRest(req *request) {
 	l.needClaims(req.claims[fetchedClaims:])
-	l.fetchRecords()
+	l.fetchRecords(0)
 	l.ahead.valued = l.ahead.valued[:0]
 }

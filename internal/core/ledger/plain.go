@@ -24,9 +24,6 @@ func (l *Ledger) takeRun(u *upcoming) {
 	}
 	for i := u.run.first; i < u.run.end; i++ {
 		op := &l.ahead.plain.Ops[i]
-		if op.Verb != wire.Release {
-			l.reach(int(u.hashes) + int(op.End-u.run.firstClaim))
-		}
 		switch {
 		case l.General != 0 && l.takesGeneral():
 		case op.Verb == wire.Release:

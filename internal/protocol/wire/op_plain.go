@@ -16,7 +16,7 @@ type Plain struct {
 }
 
 // MaxPlain is how many records a Plain always has room for. A release counts as one.
-const MaxPlain = 1024
+const MaxPlain = 64
 
 // PlainOp is one such operation. Its claims are those from First up to End.
 type PlainOp struct {
