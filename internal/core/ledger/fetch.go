@@ -122,7 +122,7 @@ func (a *ahead) needReleased(u *upcoming) {
 
 // appendRecords appends those of a request's first tickets.
 func (t *lone) appendRecords(records []*record) []*record {
-	for n := 0; t != nil && t.record != nil && n < fetchedClaims; t, n = t.next, n+1 {
+	for n := 0; t != nil && n < fetchedClaims; t, n = t.next, n+1 {
 		records = append(records, t.record)
 	}
 	return records

@@ -108,8 +108,6 @@ func (l *Ledger) hashEntries() {
 			u.part = nil
 		}
 	}
-	for _, r := range l.xs { r.headless = true }
-	l.xs = l.xs[:0]
 	l.unhashed.n, l.unhashed.echoed = 0, 0
 }
 

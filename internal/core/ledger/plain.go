@@ -87,20 +87,12 @@ func (l *Ledger) drawPlain(in *upcoming, op *wire.PlainOp) bool {
 		u := l.nextUndo()
 		u.note(r, s)
 		u.last.Set(&r.last)
-		early := xEarly && c.Mode == lock.Shared && len(claims) == 1
-		if early { step.Kind = lock.Read }
 		step.Mode, step.Claim = c.Mode, uint16(i)
 		r.last.DrawAlone(step, &r.head, f.sent)
 		l.needUnhashed()
 		e := l.unhashed.add(r)
 		r.touched, e.part, e.item = l.work.index, s.part, s.part.Mark()
-		if s.part.ShortGrant(&r.last, &u.last, l.table.blob(r), int(r.nameLen)); early {
-			t := l.addLone(r, s, r.queue, 0)
-			t.made, t.record, r.queue = r.queue, nil, 0
-			s.requests.lone.Put(op.Number, t)
-			l.xs = append(l.xs, r)
-			continue
-		} else if step.Kind == lock.Read {
+		if s.part.ShortGrant(&r.last, &u.last, l.table.blob(r), int(r.nameLen)); step.Kind == lock.Read {
 			continue
 		}
 		t := l.addLone(r, s, l.work.beats, 0)

@@ -75,7 +75,6 @@ func (l *Ledger) beforeWrite(r *record) {
 // markChanges ends a batch. Each mark is a cache miss, and only in a loop of their own do those overlap.
 func (l *Ledger) markChanges() {
 	changes := l.table.changes
- if xMark && len(l.stepped) < 16384 { return }
 	for _, at := range l.stepped {
 		changes[at] |= stepped
 	}
