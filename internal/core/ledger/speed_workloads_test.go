@@ -42,6 +42,7 @@ type workers struct {
 	busy    int // workers
 	owed    int // grants that have yet to be asked for
 	part    wire.Part
+	bytes   []byte
 }
 
 type working struct {
@@ -66,6 +67,7 @@ func newWorkers(b *testing.B, name string) *workers {
 	}
 	w.EndRestore()
 	w.RecordChanges(deafRecorder{})
+	w.LendToParts()
 	return w
 }
 
@@ -127,7 +129,8 @@ func (w *workers) nextBody() *wire.Body {
 func (w *workers) hear(b *testing.B, r *ledger.Result) (grants int) {
 	due := &w.due[(w.Tip().Index-1)%batchesInRound]
 	for _, p := range r.Parts {
-		if err := w.part.Parse(p.Unacked[len(p.Unacked)-1].Bytes()); err != nil {
+		w.bytes = p.Unacked[len(p.Unacked)-1].AppendRange(w.bytes[:0], 0, wire.MaxMessage)
+		if err := w.part.Parse(w.bytes); err != nil {
 			b.Fatal(err)
 		}
 		for _, it := range w.part.All {

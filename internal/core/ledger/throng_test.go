@@ -26,6 +26,7 @@ type throng struct {
 	clients []*lt.Client
 	open    [][]wire.Op // by client
 	number  uint64
+	acks    func(client int) uint64 // nil if each acknowledges everything
 }
 
 func newThrong(t *testing.T, seed uint64) *throng {
@@ -123,7 +124,9 @@ func (g *throng) body() wire.Body {
 			op.Nonce[0] = byte(g.rand.IntN(3))
 			g.open[n] = append(g.open[n], op)
 		}
-		c.Acked = 1 << 62
+		if c.Acked = 1 << 62; g.acks != nil {
+			c.Acked = g.acks(n)
+		}
 		body.Frames = append(body.Frames, c.Frame(g.open[n]...), c.Frame(ops...))
 	}
 	slices.SortFunc(body.Frames, wire.CompareFrames)

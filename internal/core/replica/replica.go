@@ -127,6 +127,7 @@ func (r *Replica) use(l *ledger.Ledger) {
 	r.Ledger, l.Probe = l, r.Probe
 	r.growth.seen, r.growth.added = l.Footprint(), 0
 	l.RecordChanges(r.Recorder)
+	l.LendToParts()
 }
 
 // Forget drops all that the replica knows by a peer's number, for when those change. A refill
