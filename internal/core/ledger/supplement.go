@@ -72,10 +72,7 @@ func (l *Ledger) beforeWrite(r *record) {
 	}
 }
 
-// A batch's marks would each be on another page. So they wait until there are this many, or until they are read.
-const marksAtOnce = 1 << 14
-
-// markChanges may mark a slot that has been freed since, which at worst has a supplement repeat its next record.
+// markChanges ends a batch. Each mark is a cache miss, and only in a loop of their own do those overlap.
 func (l *Ledger) markChanges() {
 	changes := l.table.changes
 	for _, at := range l.stepped {
@@ -128,7 +125,6 @@ func (l *Ledger) Supplement() *Snapshot {
 
 // beginStoring makes all changes so far due. Those that were due stay so, unless the disk has them by now.
 func (l *Ledger) beginStoring(s *Snapshot) {
-	l.markChanges()
 	d, kept := &l.stored, uint64(onDisk|due)*eachOfEight
 	if d.current {
 		d.removed, kept = append([]byte(nil), d.removed[d.removedBefore:]...), uint64(onDisk)*eachOfEight
