@@ -40,9 +40,9 @@ func TestHeadroomTakesNoMemoryOfItsOwn(t *testing.T) {
 	if runtime.ReadMemStats(&heap); heap.HeapAlloc > 64<<20 {
 		t.Errorf("%d MiB count against GOMEMLIMIT", heap.HeapAlloc>>20)
 	}
-	for live, want := range map[uint64]int{0: 425, 64 << 20: 125, 1 << 30: 31} {
-		if got := gcPercent(live); got != want {
-			t.Errorf("a heap of %d MiB may grow by %d%%, want %d", live>>20, got, want)
+	for heap, want := range map[[2]uint64]int{{0, 0}: 412, {64, 64}: 125, {1024, 1024}: 31, {1024, 0}: 18} {
+		if got := gcPercent(heap[0]<<20, heap[1]<<20); got != want {
+			t.Errorf("a heap of %d MiB, of which %d have pointers, may grow by %d%%, want %d", heap[0], heap[1], got, want)
 		}
 	}
 }
