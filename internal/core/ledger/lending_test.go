@@ -53,7 +53,9 @@ func TestLentMemoryNeverShowsInAnotherPart(t *testing.T) {
 			old := max(n-[]int{0, 2, 9, 80}[n%4], 0)
 			for i := n % 5; i < len(results[old].Parts); i += 5 {
 				if p := &results[old].Parts[i]; !p.Gone() {
-					got = append(got, results[old].Prepare(i, 0, &b.Header, wire.Certificate{}))
+					prepare := []func(int, uint64, *wire.Header, wire.Certificate) *wire.Delivery{results[old].Prepare, results[old].PrepareOnce}[i%2]
+					wire.Left(results[old].PrepareOnce(i, 0, &b.Header, wire.Certificate{}))
+					got = append(got, prepare(i, 0, &b.Header, wire.Certificate{}))
 					want = append(want, log.Batches[old].Result.Deliver(i, p.Seq-uint64(len(got[len(got)-1].Ropes)), &b.Header, wire.Certificate{}))
 				} else if gone++; log.Batches[old].Header.Index >= l.Fixed() {
 					t.Fatalf("seed %d: a part is gone, and no later batch has settled", seed)

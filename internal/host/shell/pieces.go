@@ -69,6 +69,7 @@ func (k *link) writePiece(m wire.Message) (err error) {
 		if err := cmp.Or(c.fits(m, len(q.encoded)), c.socket.keepUnsent(unsentPieces)); err != nil {
 			return err
 		}
+		wire.Left(m)
 	}
 	if q.gone, err = c.sendPiece(q.encoded, q.gone); q.gone == len(q.encoded) {
 		k.uncount(q.charged)

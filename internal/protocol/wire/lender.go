@@ -1,9 +1,14 @@
 package wire
 
-import "slices"
+import (
+	"slices"
+	"sync/atomic"
+	"weak"
+)
 
 // A node builds every part, and most are acknowledged without its ever sending them. So a part may stay in the memory in which
-// it was written, which then serves another. Nobody else sees that memory: whoever asks for the bytes gets a copy. See journal/replay-by-pages.md.
+// it was written, which then serves another. Whoever asks for the bytes gets a copy, but for a link that will say when it has written them.
+// See journal/replay-by-pages.md.
 
 // leastLent is the length below which a copy costs less than a loan.
 const leastLent = 512
@@ -13,15 +18,24 @@ type Lender struct {
 	limit, size int // of all its memory, lent or spare
 	spare       [][]byte
 	loans       []*Loan // oldest first; some have ended
+	unreturned  []unreturned
 	now         uint64
 }
 
 // Loan is where a part's bytes are. Only one goroutine may read that part, and call End and Recall.
 type Loan struct {
-	bytes  []byte // nil once the part is gone
-	memory []byte // the Lender's; nil once it is back
-	copied bool
-	since  uint64
+	bytes   []byte // nil once the part is gone
+	memory  []byte // the Lender's; nil once it is back
+	copied  bool
+	since   uint64
+	readers atomic.Int32 // messages that have yet to leave; see Rope.Shown
+}
+
+// unreturned is memory that a message still had when its loan ended. That may wait in a slow link, or be lost.
+// The memory is never used again, and counts until the collector has it.
+type unreturned struct {
+	memory weak.Pointer[byte]
+	size   int
 }
 
 // Begin gives the time of the next loans, in any unit, and the most memory that the Lender may have.
@@ -62,10 +76,14 @@ func (l *Lender) takeSpare() []byte {
 
 // End takes back the memory of a part that nobody needs any more. Unless it has been copied, it is then gone.
 func (l *Lender) End(loan *Loan) {
-	if loan.memory != nil {
-		l.spare, loan.memory = append(l.spare, loan.memory), nil
+	switch {
+	case loan.memory == nil:
+	case loan.readers.Load() == 0:
+		l.spare = append(l.spare, loan.memory)
+	default:
+		l.unreturned = append(l.unreturned, unreturned{weak.Make(&loan.memory[0]), cap(loan.memory)})
 	}
-	if !loan.copied {
+	if loan.memory = nil; !loan.copied {
 		loan.bytes = nil
 	}
 }
@@ -75,6 +93,12 @@ func (l *Lender) Recall(before uint64) {
 	for ; len(l.loans) > 0 && (l.loans[0].memory == nil || l.loans[0].since < before); l.loans[0], l.loans = nil, l.loans[1:] {
 		l.loans[0].keep()
 		l.End(l.loans[0])
+	}
+	if last := len(l.unreturned) - 1; last >= 0 { // one at a time, in turns
+		if u := &l.unreturned[l.now%uint64(last+1)]; u.memory.Value() == nil {
+			l.size -= u.size
+			*u, l.unreturned = l.unreturned[last], l.unreturned[:last]
+		}
 	}
 }
 
@@ -89,4 +113,15 @@ func (loan *Loan) read() []byte {
 		panic("wire: a part is read after its memory has gone back")
 	}
 	return loan.bytes
+}
+
+// Left says that a message has been encoded for the last time. Its sender need not say so.
+func Left(m Message) {
+	d, _ := m.(*Delivery)
+	for i := 0; d != nil && i < len(d.Ropes); i++ {
+		if loan := d.Ropes[i].shown; loan != nil {
+			d.Ropes[i] = Rope{}
+			loan.readers.Add(-1)
+		}
+	}
 }
