@@ -25,7 +25,7 @@ func BenchmarkQuietLinks(b *testing.B) {
 	public, private, _ := ed25519.GenerateKey(nil)
 	certificate, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{SerialNumber: big.NewInt(1)}, new(x509.Certificate), public, private)
 	insist(err)
-	config := &tls.Config{InsecureSkipVerify: true, Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: private}}} //nolint:gosec // both ends are here
+	config := &tls.Config{InsecureSkipVerify: true, Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: private}}}
 	poller, err := NewPoller(b.Context())
 	insist(err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
