@@ -25,3 +25,11 @@ That also fits a worker whose calls all time out behind one holder, and every wo
 Such a move costs a handshake and nothing else. The worker stays away for an hour, or the way back would lead it to the same agent each minute.
 
 **A call with no deadline can still be kept waiting.** Its wait looks like one for a lock. A peek would tell the two apart, but thousands of honest waiters would each pay for one in the log, again and again. The manual says to stop such an agent.
+
+Python, TypeScript and Java have the same two rules. They dial one agent at a time, so they try a random one of those that come earlier.
+
+## The marks of a run
+
+The three packages also took the agent's word that no `run --once` had started a job which they had called off. The proof of a call-off shows only that the job is stopped.
+To put the marks into that proof would have given three checkers a new kind of proof. They now ask for the marks as the Go client does, by calls that they could already check. A call-off takes one round more.
+An agent can still save a mark of failure itself. That is a write, which the log has under its key.

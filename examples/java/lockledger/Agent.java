@@ -177,7 +177,14 @@ public final class Agent implements AutoCloseable {
    */
   public void callOff(Once once) throws AgentException {
     Objects.requireNonNull(once);
-    repeat(Wire.CALL_OFF, List.of(), once, nonce -> Wire.options(nonce, once, Bytes.EMPTY, null, false));
+    repeat(Wire.CALL_OFF, List.of(), once, nonce -> Wire.options(nonce, once.claim(), Bytes.EMPTY, null, false));
+    long deadline = deadlineAfter(timeout);
+    Marks.refuseIfStarted(Bytes.of(once.id()), mark -> {
+      var id = new Form.Claim(Bytes.join(Bytes.zeros(1), mark), Form.EXCLUSIVE, once.nanoseconds(), null);
+      Function<Bytes, Bytes> options = nonce -> Wire.options(nonce, id, Bytes.EMPTY, null, true);
+      Stream.Hold hold = call(Wire.ACQUIRE, Form.Kind.ACQUIRE, List.of(id), null, options, deadline).hold;
+      hold.stream().release(hold);
+    });
   }
 
   /** Waits for the locks. */
@@ -238,7 +245,7 @@ public final class Agent implements AutoCloseable {
   }
 
   private Function<Bytes, Bytes> options(Once once, Locks locks, boolean repeatable) {
-    return nonce -> Wire.options(nonce, once, label, locks, repeatable);
+    return nonce -> Wire.options(nonce, once == null ? null : once.claim(), label, locks, repeatable);
   }
 
   private Done repeat(int kind, List<Form.Claim> records, Once once, Function<Bytes, Bytes> options)
@@ -264,8 +271,11 @@ public final class Agent implements AutoCloseable {
       Stream stream = null;
       try {
         stream = network.stream(deadline);
-        return tryAt(stream, kind, form, body, deadline);
+        Done done = tryAt(stream, kind, form, body, deadline);
+        network.note(stream, true);
+        return done;
       } catch (AgentException e) {
+        network.note(stream, e.proved && e.code() != Code.PERMISSION_DENIED); // an agent that is revoked can prove that
         if (sentBefore && e.reason().equals("busy")) {
           throw AgentException.maybeOwnLocks();
         }

@@ -47,18 +47,23 @@ record Judge(Network network, Stream stream, int kind, Checked checked, Bytes no
       throw leave("it says that the call is done, and its proof does not show that", lie);
     }
     if (kind == Wire.CALL_OFF && (shown == Checked.DONE || shown == Checked.REFUSED || shown == Checked.CALLED_OFF)) {
-      // The job is stopped, but only the agent has read the marks of earlier runs.
+      // The job is stopped, but the agent has found an earlier run, or could not look.
       if (said != null) {
         throw said.reason().matches("may-have-run|too-old") ? said : hearsay(said);
       }
       return;
     }
     if (shown != Checked.DONE) {
-      throw errorOf(shown);
+      throw proved(errorOf(shown));
     }
     if (checked.plan() != null && checked.plan().verdict() != Plan.DONE) {
-      throw errorOf(checked.plan());
+      throw proved(errorOf(checked.plan()));
     }
+  }
+
+  private static AgentException proved(AgentException error) {
+    error.proved = true;
+    return error;
   }
 
   private int shownBy(Bytes proof, ToIntFunction<Bytes> check) throws AgentException {
@@ -79,6 +84,7 @@ record Judge(Network network, Stream stream, int kind, Checked checked, Bytes no
     stream.retired = true;
     String why = "the agent at " + stream.address + " has given no true answer: " + what;
     if (lie != null) {
+      stream.shunned = true;
       why += "; " + network.profile.report(stream.peer, checked, Bytes.join(nonce, lie));
       Profile.LOG.log(System.Logger.Level.WARNING, why);
     }

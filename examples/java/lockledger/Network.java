@@ -13,10 +13,14 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.IntStream;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
@@ -27,9 +31,10 @@ import lockledger.checks.Bytes;
 import lockledger.checks.Cluster;
 import lockledger.checks.Refusal;
 
-/** A worker's streams to its agents. New calls go to one of them, until that fails. */
+/** A worker's streams to its agents. New calls go to one of them. See journal/choosing-an-agent.md. */
 final class Network {
-  private static final int DIAL_MS = 3000;
+  private static final int DIAL_MS = 3000, FIRST_DOUBT_MS = 2000, LONGEST_DOUBT_MS = 60_000, SHUN_MS = 3_600_000;
+  static volatile int returnAfterMs = 60_000;
 
   final Profile profile;
   final List<String> addresses;
@@ -39,12 +44,19 @@ final class Network {
   private volatile Stream current;
   private volatile FileTime certificateAge;
   private volatile boolean closed;
-  private int next;
+  /** Where the current one is among the addresses. */
+  private volatile int at = -1;
+  private final AtomicLong returnAt = new AtomicLong();
+  private volatile long failingSince, doubtMs = FIRST_DOUBT_MS;
+  /** Each agent, until then. */
+  private final long[] shunned;
 
   /** It tries the agents in this order. */
   Network(Profile profile, List<String> addresses) {
     this.profile = profile;
     this.addresses = addresses;
+    shunned = new long[addresses.size()];
+    Arrays.fill(shunned, Long.MIN_VALUE);
     watch = Stream.TIMER.scheduleWithFixedDelay(() -> {
       if (current != null && !profile.certificateAge().equals(certificateAge)) {
         current.retired = true; // the next dial shows the new certificate
@@ -56,6 +68,10 @@ final class Network {
   Stream stream(long deadline) throws AgentException {
     Stream usual = current;
     if (usual != null && !usual.retired) {
+      long due = returnAt.get();
+      if (at > 0 && Clock.now() >= due && returnAt.compareAndSet(due, nextReturn())) {
+        Stream.daemon(() -> tryReturn(usual)).start();
+      }
       return usual;
     }
     try {
@@ -71,14 +87,80 @@ final class Network {
         throw new AgentException(Code.CANCELED, "the client is closed");
       }
       if (current == null || current.retired) {
-        next %= addresses.size();
-        current = dial(addresses.get(next++), deadline);
-        streams.removeIf(Stream::hasEnded);
-        streams.add(current);
+        leaveFor((at + 1) % addresses.size());
+        take(dial(addresses.get(at), deadline));
       }
       return current;
     } finally {
       dialling.unlock();
+    }
+  }
+
+  private void leaveFor(int next) {
+    if (current != null && current.shunned) {
+      shunned[at] = Clock.now() + SHUN_MS;
+      current.shunned = false;
+    }
+    at = next;
+  }
+
+  private void take(Stream stream) {
+    Stream old = current;
+    failingSince = 0;
+    returnAt.set(nextReturn());
+    current = stream;
+    if (old != null) {
+      old.retired = true;
+    }
+    streams.removeIf(Stream::hasEnded);
+    streams.add(stream);
+  }
+
+  private static long nextReturn() {
+    return Clock.now() + (long) (returnAfterMs * (0.5 + Math.random()));
+  }
+
+  /** Dials an earlier agent beside the calls, so that agents share the load again after a restart. */
+  private void tryReturn(Stream from) {
+    int[] better = IntStream.range(0, at).filter(n -> shunned[n] <= Clock.now()).toArray();
+    if (better.length == 0) {
+      return;
+    }
+    int to = better[(int) (Math.random() * better.length)];
+    Stream stream;
+    try {
+      stream = dial(addresses.get(to), Agent.deadlineAfter(Duration.ofMillis(DIAL_MS)));
+    } catch (AgentException stillDown) {
+      return;
+    }
+    dialling.lock();
+    try {
+      if (current == from && !from.retired) {
+        leaveFor(to);
+        take(stream);
+      } else {
+        stream.close();
+      }
+    } finally {
+      dialling.unlock();
+    }
+  }
+
+  /** Is told how each request has ended. It leaves an agent at which all fail, whatever that says of them. */
+  void note(Stream stream, boolean served) {
+    long since = failingSince;
+    if (stream == null || stream != current || addresses.size() == 1) {
+      return;
+    }
+    if (served && (since != 0 || doubtMs != FIRST_DOUBT_MS)) {
+      failingSince = 0;
+      doubtMs = FIRST_DOUBT_MS;
+    } else if (!served && since == 0) {
+      failingSince = Clock.now();
+    } else if (!served && Clock.now() - since > doubtMs && !stream.retired) {
+      stream.shunned = true;
+      stream.retired = true;
+      doubtMs = Math.min(2 * doubtMs, LONGEST_DOUBT_MS); // all agents may fail alike
     }
   }
 
@@ -88,7 +170,7 @@ final class Network {
     var plain = new Socket();
     Stream stream = null;
     try {
-      certificateAge = profile.certificateAge();
+      FileTime shown = profile.certificateAge();
       plain.setTcpNoDelay(true);
       plain.connect(new InetSocketAddress(address.substring(0, colon), port), patience);
       var socket = (SSLSocket) tls().getSocketFactory().createSocket(plain, null, port, true);
@@ -106,6 +188,7 @@ final class Network {
                                                        : AgentException.unanswered(false, refusal.getMessage());
       }
       admit(stream, agent);
+      certificateAge = shown;
       return stream;
     } catch (IOException | GeneralSecurityException | Refusal e) {
       throw AgentException.unanswered(false, "cannot reach the agent at " + address + ": " + e.getMessage());

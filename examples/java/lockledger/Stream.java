@@ -71,6 +71,8 @@ final class Stream {
   volatile Bytes peer;
   /** New calls go to another. */
   volatile boolean retired;
+  /** And they stay away, since it has lied or got nothing done. */
+  volatile boolean shunned;
   private final Socket plain, socket;
   private final LinkedBlockingQueue<Bytes> outbox = new LinkedBlockingQueue<>();
   private final Map<Integer, Call> calls = new HashMap<>();
@@ -296,7 +298,7 @@ final class Stream {
     return AgentException.unanswered(Wire.writes(call.kind), "no reply from the agent at " + address + ": " + why);
   }
 
-  private static Thread daemon(Runnable work) {
+  static Thread daemon(Runnable work) {
     var thread = new Thread(work, "lockledger");
     thread.setDaemon(true);
     return thread;

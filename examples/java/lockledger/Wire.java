@@ -46,12 +46,12 @@ final class Wire {
   }
 
   /** Returns the options of a call with a nonce. Only an Acquire has locks. */
-  static Bytes options(Bytes nonce, Once once, Bytes label, Locks locks, boolean repeatable) {
+  static Bytes options(Bytes nonce, Form.Claim id, Bytes label, Locks locks, boolean repeatable) {
     int bits = 2 | (repeatable ? 256 : 0);
     var arguments = new ArrayList<>(List.of(nonce));
-    if (once != null) {
+    if (id != null) {
       bits |= 4;
-      arguments.add(join(number(2, 1), Bytes.of(once.id()).counted(2), number(8, once.nanoseconds())));
+      arguments.add(join(number(2, 1), id.name().slice(1, id.name().size()).counted(2), number(8, id.issued())));
     }
     long[] times = locks == null ? new long[0] : new long[] {locks.holdMs, locks.leaseMs, locks.maxAgeMs};
     for (int i = 0; i < times.length; i++) {
@@ -78,7 +78,7 @@ final class Wire {
 
   /** Returns the list of an Acquire, a Get or an Apply. */
   static Bytes records(int kind, List<Form.Claim> claims) {
-    return kind == CALL_OFF ? Bytes.EMPTY : list(claims.stream().map(claim -> {
+    return kind == CALL_OFF ? Bytes.EMPTY : list(claims.stream().filter(claim -> claim.issued() == null).map(claim -> {
       Bytes name = claim.name().counted(2);
       return kind == GET ? name : kind == ACQUIRE ? join(number(1, claim.mode()), name) : change(name, claim.change());
     }).toList());

@@ -14,6 +14,7 @@ class AgentError(Exception):
         self.code, self.message, self.reason = code, message, reason
         self._from_handler = False
         self._from_grant: object = None
+        self._proved = False  # the witnesses have certified it
         self._may_hold = True  # the call may have left a grant, which its agent keeps for a while
 
     @property

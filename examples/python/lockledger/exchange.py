@@ -11,6 +11,7 @@ class Exchange:
     """One try of a call, at an agent that is believed."""
 
     nonce = b""
+    served = False  # it has proved an answer that an agent whose key is revoked could not
 
     async def outcome(self, stream: Stream, call: Call, kind: int, body: bytes) -> Any:
         """Returns the reply, or raises AgentError or Elsewhere."""

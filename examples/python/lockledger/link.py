@@ -3,15 +3,15 @@
 from __future__ import annotations
 
 import asyncio
-import itertools
-import random
 from typing import Any
 
 from . import wire
+from .choice import Choice
 from .clock import limit_of, now
 from .errors import AgentError, maybe_own_locks
+from .marks import refuse_if_started
 from .route import Route
-from .stream import Call, Elsewhere, Hold, Stream
+from .stream import Call, Elsewhere, Hold
 from .wire import Request
 
 _links: dict[tuple[asyncio.AbstractEventLoop, object], Link] = {}
@@ -27,16 +27,8 @@ class Link:
     """One event loop's streams along one route."""
 
     def __init__(self, route: Route) -> None:
-        self._route = route
-        self._addresses = itertools.cycle(random.SystemRandom().sample(route.addresses, len(route.addresses)))
-        self._stream: Stream | None = None
         self.holds: dict[bytes, Hold] = {}
-
-    def stream(self) -> Stream:
-        """Returns the one for new calls."""
-        if not self._stream or self._stream.retired:
-            self._stream = Stream(self._route, next(self._addresses), self.holds)
-        return self._stream
+        self.choice = Choice(route, self.holds)
 
 
 def _link_of(route: Route) -> Link:
@@ -61,13 +53,14 @@ async def make_call(route: Route, request: Request, timeout: float | None) -> An
     sent_before = False
     for moves_left in range(len(route.addresses), -1, -1):
         exchange = route.exchange(request, hold)
-        stream = hold.stream if hold else link.stream()
+        stream = hold.stream if hold else link.choice.stream()
         call = stream.submit(request, hold, exchange.nonce)
         assert call.answer
         timer = None if timeout is None else call.answer.get_loop().call_later(began + timeout - now(), _expire, call)
         try:
             kind, body = await call.answer
-            return _with_grant(call, await exchange.outcome(stream, call, kind, body), body, began)
+            reply = _with_grant(call, await exchange.outcome(stream, call, kind, body), body, began)
+            break
         except Elsewhere as elsewhere:
             sent_before = elsewhere.error._may_hold = sent_before or bool(call.sent)
             if not moves_left:
@@ -84,6 +77,22 @@ async def make_call(route: Route, request: Request, timeout: float | None) -> An
         finally:
             if timer:
                 timer.cancel()
+            if exchange.nonce and call.sent and not hold:
+                link.choice.note(stream, exchange.served)
+    if request.kind == wire.CALL_OFF and exchange.nonce:
+        await _read_marks(route, request, None if timeout is None else began + timeout)
+    return reply
+
+
+async def _read_marks(route: Route, call_off: Request, deadline: float | None) -> None:
+    """Checks the agent's word that no run has started a job."""
+
+    async def ask(mark: bytes) -> None:
+        timeout = None if deadline is None else max(deadline - now(), 0.001)
+        hold = (await make_call(route, call_off.about_mark(mark), timeout)).hold
+        hold.stream.discard(hold)
+
+    await refuse_if_started(call_off.fields["once"], ask)
 
 
 def _with_grant(call: Call, reply: Any, body: bytes, began: float) -> Any:

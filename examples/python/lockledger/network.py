@@ -50,6 +50,7 @@ _ERRORS = {
     23: ("out_of_range", "the shard has no room for an id", ""),
     24: ("out_of_range", "the shard has no room for an id without a date", ""),
 }
+_DENIALS = 4, 21, 22
 _VERDICTS = {
     plan.MISSING: "has no value",
     plan.OTHER_VERSION: "is at another version",
@@ -158,6 +159,7 @@ class _Proving(Exchange):
             raise self._leave(stream, call, str(refusal), None if unjudged else body) from refusal
         except Elsewhere as elsewhere:
             raise self._leave(stream, call, elsewhere.error.message, None) from None
+        self.served = answer != plan.UNPROVED and answer not in _DENIALS and not (said and answer == plan.DONE)
         if said and (answer == plan.UNPROVED or answer == plan.DONE and not request.writes):
             raise _hearsay(said, request)
         if answer == plan.UNPROVED:
@@ -165,11 +167,13 @@ class _Proving(Exchange):
             lie = None if request.writes and checked.spans_shards() else body
             raise self._leave(stream, call, "it says that the call is done, and its proof does not show that", lie)
         if request.kind == wire.CALL_OFF and answer in (plan.DONE, plan.REFUSED, plan.CALLED_OFF):
-            if said:  # the job is stopped, but only the agent has read the marks of earlier runs
+            if said:  # the job is stopped, but the agent has found an earlier run, or could not look
                 raise said if said.reason in ("may-have-run", "too-old") else _hearsay(said, request)
             return {}
         if answer != plan.DONE:
-            raise AgentError(*_ERRORS[answer])
+            error = AgentError(*_ERRORS[answer])
+            error._proved = True
+            raise error
         verdict, name, _ = checked.result
         if verdict != plan.DONE:
             why = f'"{name.decode()}" {_VERDICTS[verdict]}'
@@ -193,7 +197,8 @@ class _Proving(Exchange):
 
     def _leave(self, stream: Stream, call: Call, why: str, lie: bytes | None) -> Exception:
         """Sends later calls to another agent, and keeps the evidence of a lie."""
-        stream.retired, why = True, f"the agent at {stream.address} has given no true answer: {why}"
+        stream.retired, stream.shunned = True, lie is not None
+        why = f"the agent at {stream.address} has given no true answer: {why}"
         if lie is not None:
             checked = self._checked
             why += "; " + self._network.profile.report(stream.peer, checked.form.claims[0].name, self.nonce + lie)

@@ -84,6 +84,8 @@ class Stream(asyncio.Protocol):
     def __init__(self, route: Route, address: Address, holds_by_name: dict[bytes, Hold]) -> None:
         self.name = os.urandom(8).hex().encode()
         self.retired = False  # new calls go to another
+        self.shunned = False  # and stay away, since it has lied or got nothing done
+        self.admitted = False
         self.address = address
         self.peer = b""  # the agent's key, if it has shown one
         self._route, self._identity, self._holds_by_name = route, route.identity(), holds_by_name
@@ -119,7 +121,7 @@ class Stream(asyncio.Protocol):
             await self._greeted.wait()
             if self._transport:
                 await self._route.admit(self, self._transport)
-                self._probe = 0
+                self._probe, self.admitted = 0, True
                 self._flush(probed=True)
         except (OSError, ValueError) as error:
             self._end(f"{self.address}: {error}")

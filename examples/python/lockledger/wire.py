@@ -96,6 +96,13 @@ class Request:
         self._bits, self._options = self._bits | _TURN, self._options + self.turn
         return self
 
+    def about_mark(self, mark: bytes) -> "Request":
+        """Returns the Acquire of an id that has this call's date."""
+        request = Request("Acquire", {"repeatable": True})
+        request.fields.update(self.fields, once=mark)
+        request._add_options(request.fields)
+        return request
+
     def encode(self, nonce: bytes = b"", grant: int = 0) -> bytes:
         """Returns the body of its message. A worker that checks its answer makes its own file of the proof."""
         bits = U16.pack(self._bits & ~_PROOF_FILE | _NONCE if nonce else self._bits)

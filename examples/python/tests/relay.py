@@ -18,6 +18,10 @@ class Failure(bytes):
     """A body that is sent as Failed, whatever the agent has said."""
 
 
+class Success(bytes):
+    """A body that is sent as Done, likewise."""
+
+
 def unchanged(_: int, body: bytes) -> bytes:
     return body
 
@@ -59,7 +63,8 @@ class Relay:
                 if body is CUT:
                     break
                 if body is not None:
-                    sink.sendall(wire.message(wire.FAILED if isinstance(body, Failure) else kind, number, body))
+                    said = {Failure: wire.FAILED, Success: wire.DONE}.get(type(body), kind)
+                    sink.sendall(wire.message(said, number, body))
         for end in source, sink:
             with contextlib.suppress(OSError):
                 end.shutdown(socket.SHUT_RDWR)

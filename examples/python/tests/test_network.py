@@ -9,6 +9,7 @@ import subprocess
 import tempfile
 import time
 from collections.abc import Callable
+from hashlib import sha256
 from pathlib import Path
 from typing import Any
 from unittest import mock
@@ -16,7 +17,7 @@ from unittest import mock
 from lockledger import Agent, AgentError, AsyncAgent, BatchStopped, Change, Grant, Job, Locks, Outcome, wire
 from lockledger.profile import Profile
 
-from .relay import CUT, Failure, Filter, Front, unchanged
+from .relay import CUT, Failure, Filter, Front, Success, unchanged
 from .rig import BINARY, CLUSTER, AgentTest, Program, agent, never, put, scratch
 
 
@@ -157,6 +158,50 @@ class NetworkTest(AgentTest):
         for by in remote, remote, agent:
             with self.assert_fails("deadline_exceeded", "may-have-run"):
                 by.call_off("started")
+
+    def test_an_agent_cannot_hide_that_a_run_has_started_the_job(self) -> None:
+        def hiding(kind: int, body: bytes) -> bytes:
+            return Success(wire.failure(body)[1]) if kind == wire.CALL_OFF and b"may-have-run" in body else body
+
+        remote, long = self.through(self.liar(on_answer=hiding)), "hi" + "é" * 120
+        for once, stem in ("hidden", "hidden"), (long, f"{long[:65]}#{sha256(long.encode()).hexdigest()}"):
+            for n in range(1, 6):
+                getattr(agent.acquire({"once": f"{stem}#run-{n}"}), "mark_done" if n % 2 else "mark_failed")()
+            with self.assert_fails("deadline_exceeded", "may-have-run"):
+                remote.call_off(once)
+            agent.acquire({"once": f"{stem}#run-6"}).mark_failed()
+            remote.call_off(once)
+        with self.assert_fails("unknown"):
+            self.through(self.liar(on_answer=refusing(wire.ACQUIRE, 11))).call_off("said to be full", 0)
+
+    def test_a_worker_leaves_an_agent_that_gets_nothing_done(self) -> None:
+        self.patch(mock.patch("lockledger.choice.RETURN_AFTER", 0.05))
+        remote = self.through(self.liar(on_answer=refusing(wire.GET, 7)), self.serve()[1])
+        outcomes = ""
+        while outcomes.count("+") < 20 and len(outcomes) < 1000:
+            try:
+                outcomes += "+" * len(remote.get(["refused"]))
+            except AgentError:
+                outcomes += "-"
+            time.sleep(0.03)
+        self.assertRegex(outcomes, r"^-+\+{20}$")
+
+    def test_a_worker_returns_to_an_agent_that_is_back(self) -> None:
+        self.patch(mock.patch("lockledger.choice.RETURN_AFTER", 0.5))
+        asked: list[int] = []
+
+        def cutting_once(kind: int, body: bytes) -> bytes:
+            asked.append(kind)
+            return CUT if len(asked) == 1 else body
+
+        remote = self.through(self.liar(on_call=cutting_once), self.serve()[1])
+        with remote.acquire({"exclusive": ["kept"]}) as grant:
+            for _ in range(1000):
+                if remote.get(["returned"]) and wire.GET in asked:
+                    break
+                time.sleep(0.03)
+            grant.commit()
+        self.assertIn(wire.GET, asked)
 
     def test_a_write_that_cannot_be_valid_is_refused_and_not_unknown(self) -> None:
         remote = self.through(self.serve()[1])

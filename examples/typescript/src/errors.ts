@@ -43,6 +43,9 @@ export function isAboutAnotherID(error: unknown, grant: object): boolean {
 /** The errors of calls that have certainly left no grant. An agent keeps a grant that was cut off for a while. */
 export const holdsNothing = new WeakSet<AgentError>();
 
+/** The errors that the witnesses have certified. */
+export const proved = new WeakSet<AgentError>();
+
 /** Returns what a job is told in place of "busy", if an earlier try of its own may be the cause. */
 export const maybeOwnLocks = () =>
   new AgentError("unavailable", "a try has been cut off, and may still hold the records");

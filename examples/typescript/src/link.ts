@@ -1,10 +1,11 @@
 // Makes each call on a stream that works.
 
-import type { Socket } from "node:net";
+import { Choice } from "./choice.js";
 import { recently } from "./clock.js";
 import { AgentError, holdsNothing, maybeOwnLocks } from "./errors.js";
+import { refuseIfStarted } from "./marks.js";
 import type { Route } from "./route.js";
-import { type Call, Elsewhere, type Hold, Stream } from "./stream.js";
+import { type Call, Elsewhere, type Hold, type Stream } from "./stream.js";
 import { kinds, type Request } from "./wire.js";
 
 /** The reply of Acquire. */
@@ -36,12 +37,12 @@ const links = new Map<string, Link>();
 export class Link {
   readonly #route: Route;
   readonly #holds = new Map<string, Hold>();
-  #stream: Stream | undefined;
-  #dialled = 0;
+  readonly #choice: Choice;
 
   private constructor(route: Route) {
     route.open?.();
     this.#route = route;
+    this.#choice = new Choice(route, this.#holds);
   }
 
   static of(route: Route): Link {
@@ -51,7 +52,22 @@ export class Link {
   }
 
   /** Returns the reply, or throws an AgentError. It moves to another stream only if that can repeat no write. */
-  async call(request: Request, signal: AbortSignal | undefined): Promise<object> {
+  call(request: Request, signal: AbortSignal | undefined): Promise<object> {
+    const reply = this.#call(request, signal);
+    return request.kind === kinds.CallOff && this.#route.admit ? this.#readMarks(request, reply, signal) : reply;
+  }
+
+  /** Checks the agent's word that no run has started a job. */
+  async #readMarks(callOff: Request, stopped: Promise<object>, signal: AbortSignal | undefined): Promise<object> {
+    const reply = await stopped;
+    await refuseIfStarted(callOff.fields.once ?? "", async (mark) => {
+      const { hold } = (await this.#call(callOff.aboutMark(mark), signal)) as Granted;
+      hold.stream.discard(hold);
+    });
+    return reply;
+  }
+
+  async #call(request: Request, signal: AbortSignal | undefined): Promise<object> {
     const began = recently();
     const hold = request.grant === undefined ? undefined : this.#holds.get(request.grant);
     if (request.grant !== undefined && !hold) {
@@ -65,7 +81,7 @@ export class Link {
         throw gaveUp(signal);
       }
       const exchange = this.#route.exchange(request, hold);
-      const stream = hold?.stream ?? this.#current();
+      const stream = hold?.stream ?? this.#choice.stream();
       const call = stream.submit(request, hold, exchange.nonce);
       const forget = signal && onAbort(signal, () => giveUp(stream, call, signal));
       try {
@@ -90,22 +106,11 @@ export class Link {
         }
       } finally {
         forget?.();
+        if (exchange.nonce && call.sent && !hold) {
+          this.#choice.note(stream, exchange.served === true);
+        }
       }
     }
-  }
-
-  #current(): Stream {
-    if (!this.#stream || this.#stream.retired) {
-      const { dials } = this.#route;
-      let socket: Socket;
-      try {
-        socket = (dials[this.#dialled++ % dials.length] as () => Socket)();
-      } catch (cause) {
-        throw new AgentError("unavailable", `cannot reach the agent: ${cause}`, { cause });
-      }
-      this.#stream = new Stream(socket, this.#route, this.#holds);
-    }
-    return this.#stream;
   }
 }
 

@@ -5,7 +5,7 @@ import type { Socket } from "node:net";
 import { resolve } from "node:path";
 import { connect, type TLSSocket } from "node:tls";
 import { type Checked, isRefusal, openProfile, type Profile, type Step } from "./checks.js";
-import { AgentError } from "./errors.js";
+import { AgentError, proved } from "./errors.js";
 import { type Bytes, type Step as Given, invalid } from "./fields.js";
 import { believing, type Exchange, type Route } from "./route.js";
 import { type Call, Elsewhere, type Hold, type Stream } from "./stream.js";
@@ -19,6 +19,7 @@ export interface Agents {
 
 const [unproved, done, refused, calledOff] = [0, 1, 9, 14];
 const lastCondition = 5;
+const denials = [4, 21, 22];
 const errors: Record<number, [code: string, message: string, reason?: string]> = {
   2: ["failed_precondition", "a record is busy", "busy"],
   4: ["permission_denied", "the agent's role forbids it, or it has been evicted or revoked"],
@@ -151,6 +152,7 @@ function newNonce(): Buffer {
 class Proving implements Exchange {
   readonly #nonce = newNonce();
   readonly nonce = this.#nonce.toString("latin1");
+  served = false;
   readonly #checked: Checked;
   readonly #check: (proof: Buffer) => number;
 
@@ -204,6 +206,7 @@ class Proving implements Exchange {
       const lied = error instanceof RangeError || (isRefusal(error) && !["file", "later"].includes(error.failure));
       throw this.#leave(stream, call, (error as Error).message, lied ? body : undefined);
     }
+    this.served = answer !== unproved && !denials.includes(answer) && !(said.error && answer === done);
     if (said.error && (answer === unproved || (answer === done && !request.writes))) {
       throw hearsay(said.error, request);
     }
@@ -212,7 +215,7 @@ class Proving implements Exchange {
       throw this.#leave(stream, call, "it says that the call is done, and its proof does not show that", lie);
     }
     if (request.kind === kinds.CallOff && [done, refused, calledOff].includes(answer)) {
-      // The job is stopped, but only the agent has read the marks of earlier runs.
+      // The job is stopped, but the agent has found an earlier run, or could not look.
       if (said.error) {
         throw ["may-have-run", "too-old"].includes(said.error.reason) ? said.error : hearsay(said.error, request);
       }
@@ -220,7 +223,9 @@ class Proving implements Exchange {
     }
     if (answer !== done) {
       const [code, message, reason] = errors[answer] as (typeof errors)[number];
-      throw new AgentError(code, message, { reason });
+      const error = new AgentError(code, message, { reason });
+      proved.add(error);
+      throw error;
     }
     const { verdict, stoppedBy } = checked.result;
     if (verdict !== done) {
@@ -252,7 +257,7 @@ class Proving implements Exchange {
 
   /** Sends later calls to another agent, and keeps the evidence of a lie. */
   #leave(stream: Stream, call: Call, what: string, lie: Buffer | undefined): AgentError | Elsewhere {
-    stream.retired = true;
+    [stream.retired, stream.shunned] = [true, lie !== undefined];
     let why = `the agent at ${stream.address} has given no true answer: ${what}`;
     if (lie && stream.peer) {
       why += `; ${this.network.profile.report(stream.peer, this.#checked, this.#nonce, lie)}`;

@@ -33,6 +33,8 @@ export interface Route {
 /** One try of a call. */
 export interface Exchange {
   readonly nonce: Bytes;
+  /** It has proved an answer that an agent whose key is revoked could not. */
+  readonly served?: boolean;
   /** Returns the reply, or throws an AgentError or Elsewhere. */
   outcome(stream: Stream, call: Call, body: Buffer): object | Promise<object>;
 }

@@ -74,6 +74,9 @@ export class Call {
 export class Stream {
   /** New calls go to another. */
   retired = false;
+  /** And they stay away, since it has lied or got nothing done. */
+  shunned = false;
+  admitted = false;
   /** Where the agent is, and its key, if it has shown one. */
   address = "";
   peer: Buffer | undefined;
@@ -179,7 +182,7 @@ export class Stream {
   }
 
   #resume(): void {
-    this.#probe = 0;
+    [this.#probe, this.admitted] = [0, true];
     this.#flush(true);
   }
 

@@ -115,6 +115,13 @@ export class Request {
     return this;
   }
 
+  /** Returns the Acquire of an id that has this call's date. */
+  aboutMark(mark: Bytes): Request {
+    const request = new Request("Acquire", { repeatable: true });
+    request.#addOptions(Object.assign(request.fields, this.fields, { once: mark }));
+    return request;
+  }
+
   /** Returns the body of its message. A worker that checks its answer makes its own file of the proof. */
   encode(nonce: Bytes, grant: number | undefined): Bytes {
     return (

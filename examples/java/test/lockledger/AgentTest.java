@@ -245,6 +245,47 @@ final class AgentTest {
     expect("paid once", "1", valueOf("denied"));
   }
 
+  void testAnAgentCannotHideThatARunHasStartedTheJob() throws Exception {
+    Agent told = through(profile, liar((asked, m) -> {
+      boolean hides = asked == Wire.CALL_OFF && m.at(0) == Wire.FAILED;
+      return hides ? withBody(m, Wire.DONE, Wire.failure(m.slice(5, m.size())).proof()) : m;
+    }));
+    String lengthy = "hi".concat("\u00e9".repeat(120));
+    for (String id : List.of("hidden", lengthy)) {
+      String stem = id.equals(lengthy) ? id.substring(0, 65) + "#" + Bytes.hash(Bytes.of(id)).hex() : id;
+      for (int n = 1; n <= 6; n++) {
+        try (Grant mark = agent.acquire(Locks.exclusive().once(once(stem + "#run-" + n)))) {
+          Rig.Step ending = n % 2 == 1 ? mark::markDone : mark::markFailed;
+          ending.run();
+        }
+        if (n == 5) {
+          expectFailure(AgentException.Code.DEADLINE_EXCEEDED, "may-have-run", () -> told.callOff(once(id)));
+        }
+      }
+      told.callOff(once(id));
+    }
+  }
+
+  void testAWorkerLeavesAnAgentThatGetsNothingDoneAndReturnsToOneThatIsBack() throws Exception {
+    Bytes denied = Bytes.ofHex("0700000000000000");
+    var seen = new java.util.concurrent.atomic.AtomicInteger();
+    String refusing = liar((asked, m) -> asked == Wire.GET && m.at(0) == Wire.DONE ? withBody(m, Wire.FAILED, denied) : m);
+    String back = liar((asked, m) -> asked == Wire.GET && seen.incrementAndGet() == 1 ? null : m);
+    int usual = Network.returnAfterMs;
+    Network.returnAfterMs = 200;
+    Agent worker = through(profile, refusing, back, honest);
+    var outcomes = new StringBuilder();
+    for (; seen.get() < 50 && outcomes.length() < 1000; Thread.sleep(30)) {
+      try {
+        outcomes.append(worker.read("refused").size());
+      } catch (AgentException e) {
+        outcomes.append('-');
+      }
+    }
+    Network.returnAfterMs = usual;
+    expect(outcomes, true, outcomes.toString().matches("-+1+") && seen.get() >= 50);
+  }
+
   void testAMoveRepeatsAWriteOnlyIfItHasAnId() throws Exception {
     String cutting = liar((asked, m) -> asked == Wire.APPLY && m.at(0) == Wire.DONE ? null : m);
     expectFailure(UNKNOWN, "", () -> through(profile, cutting, honest).apply(add("moved", 1)));

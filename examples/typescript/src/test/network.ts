@@ -14,7 +14,8 @@ import { createServer } from "node:tls";
 import { promisify } from "node:util";
 import { Agent, type AgentError, type BatchJob, type Change, type Outcome } from "../agent.js";
 import { openProfile } from "../checks.js";
-import { kinds } from "../wire.js";
+import { times } from "../choice.js";
+import { failure, kinds } from "../wire.js";
 import { type Filter, relay, unchanged } from "./relay.js";
 import { agent, binary, dir, put, socket, start, stop } from "./rig.js";
 
@@ -130,6 +131,56 @@ test("a call-off says that a run has started the job", limit, async (t) => {
   for (const by of [remote, remote, agent]) {
     await assert.rejects(by.callOff("started"), { code: "deadline_exceeded", reason: "may-have-run" });
   }
+});
+
+test("an agent cannot hide that a run has started the job", limit, async (t) => {
+  const hiding: Filter = (kind, body) =>
+    kind === kinds.CallOff && body.includes("may-have-run") ? { done: failure(body).proof } : body;
+  const [profile, long] = [await enrolled(), `hi${"é".repeat(120)}`];
+  const remote = through(t, profile, await liar(t, unchanged, hiding));
+  const stems = { hidden: "hidden", [long]: `${long.slice(0, 65)}#${createHash("sha256").update(long).digest("hex")}` };
+  for (const [id, stem] of Object.entries(stems)) {
+    for (let n = 1; n < 6; n++) {
+      await (await agent.acquire({ once: `${stem}#run-${n}` }))[n % 2 ? "markDone" : "markFailed"]();
+    }
+    await assert.rejects(remote.callOff(id), { reason: "may-have-run" });
+    await (await agent.acquire({ once: `${stem}#run-6` })).markFailed();
+    await remote.callOff(id);
+  }
+  const full = through(t, profile, await liar(t, unchanged, refusing(kinds.Acquire, 11, "")));
+  await assert.rejects(full.callOff("said to be full", 0), { code: "unknown" });
+});
+
+function returnAfter(t: TestContext, returnAfterMs: number): void {
+  const usual = { ...times };
+  times.returnAfterMs = returnAfterMs;
+  t.after(() => void Object.assign(times, usual));
+}
+
+test("a worker leaves an agent that gets nothing done", limit, async (t) => {
+  returnAfter(t, 50);
+  const remote = through(t, await enrolled(), await liar(t, unchanged, refusing(kinds.Get, 7, "")), await serve(t));
+  let outcomes = "";
+  while (!outcomes.endsWith("+".repeat(20)) && outcomes.length < 1000) {
+    outcomes += await remote.get(["refused"]).then(
+      () => "+",
+      () => "-",
+    );
+    await sleep(30);
+  }
+  assert.match(outcomes, /^-+\+{20}$/);
+});
+
+test("a worker returns to an agent that is back", limit, async (t) => {
+  returnAfter(t, 500);
+  let asked = 0;
+  const first = await liar(t, (_, body) => (asked++ ? body : "cut"));
+  const remote = through(t, await enrolled(), first, await serve(t));
+  const grant = await remote.acquire({ exclusive: ["kept"] });
+  for (; !first.calls.includes(kinds.Get); await sleep(30)) {
+    await remote.get(["returned"]);
+  }
+  await grant.commit();
 });
 
 test("a batch keeps its order, and a large job is whole", limit, async (t) => {

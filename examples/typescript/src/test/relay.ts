@@ -9,7 +9,7 @@ import { kinds, message } from "../wire.js";
 import { dir, socket } from "./rig.js";
 
 /** Given the kind of a call, and its body or its answer's, returns the body to pass on, or "cut" to hang up. */
-export type Filter = (kind: number, body: Buffer) => Buffer | "cut" | { failed: Buffer };
+export type Filter = (kind: number, body: Buffer) => Buffer | "cut" | { failed: Buffer } | { done: Buffer };
 
 export const unchanged: Filter = (_, body) => body;
 
@@ -33,7 +33,8 @@ export async function relay(t: TestContext, onCall = unchanged, onAnswer = uncha
         if (body === "cut") {
           return;
         }
-        const [said, passed] = "failed" in body ? [kinds.Failed, body.failed] : [kind, body];
+        const [said, passed] =
+          "failed" in body ? [kinds.Failed, body.failed] : "done" in body ? [kinds.Done, body.done] : [kind, body];
         sink.write(message(said, number, passed.toString("latin1")), "latin1");
         bytes = bytes.subarray(end);
       }
