@@ -49,22 +49,26 @@ func (r *Rule) remind() {
 	r.witness.Offer(m)
 }
 
-// byName reports whether a name stands for a small frame, given whether the link is full.
-// It never may for one frame of a session and not for a later one.
+// byName reports whether a name may stand for a small frame, given whether the link is full.
 func (r *Rule) byName(o *relay, full bool) bool {
 	near := r.trips.Path() != 0 && r.trips.Path() <= core.UsualJitter
 	return (full || o.ofGateway() && !r.wary() || near && len(o.Ops) >= core.LongFrame) && !r.large(o) && o.Number > max(o.session.asked, o.session.unlinked)
 }
 
-// withNamedBefore adds to some offers the named ones that precede a whole one in its session.
-// The leader is held to having a whole offer, and cannot stamp it while it lacks one before it.
+// precedesWhole reports whether a later frame of o's session goes whole among some offers. Then o must too:
+// the leader is held to having a whole offer, and cannot stamp it while it lacks one before it.
+func (r *Rule) precedesWhole(o *relay, offers []*relay, full bool) bool {
+	return slices.ContainsFunc(offers, func(later *relay) bool {
+		return later.open && later.session == o.session && later.Number > o.Number && !r.large(later) && !r.byName(later, full)
+	})
+}
+
+// withNamedBefore adds to some offers the named ones that must now go whole.
 func (r *Rule) withNamedBefore(offers []*relay, full bool) []*relay {
 	var before []*relay
-	for _, named := range r.open {
-		if named.open && named.named && !slices.Contains(offers, named) && slices.ContainsFunc(offers, func(o *relay) bool {
-			return o.open && o.session == named.session && o.Number > named.Number && !r.large(o) && !r.byName(o, full)
-		}) {
-			before = append(before, named)
+	for _, o := range r.open {
+		if o.open && o.named && !slices.Contains(offers, o) && r.precedesWhole(o, offers, full) {
+			before = append(before, o)
 		}
 	}
 	return append(before, offers...)

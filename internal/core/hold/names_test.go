@@ -1,10 +1,14 @@
 package hold_test
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/core/hold"
+	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
+	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -62,5 +66,34 @@ func TestAWholeOfferBehindANameBlamesNoLeader(t *testing.T) {
 	w.holds(0, named, whole)
 	if !had && (w.records > 0 || w.rule.Complaint() != "") {
 		t.Errorf("%d delay records, and the complaint %q", w.records, w.rule.Complaint())
+	}
+}
+
+// A near leader is sent only the name of a long frame. It must have that frame whole before it is held to a short one behind it.
+func TestAShortOfferBehindALongOneBlamesNoLeader(t *testing.T) {
+	for _, together := range []bool{false, true} {
+		w := newWitness(t)
+		w.rule = hold.New(w.File, 0, 0, w) // which is in every certificate
+		c := w.Worker(1)
+		var reads []wire.Op
+		for n := range uint64(100) {
+			reads = append(reads, lt.Acquire(2+n, lock.Shared, fmt.Sprintf("%0200d", n)))
+		}
+		early, long, short := c.Frame(write(1)), c.Frame(reads...), c.Frame(write(102))
+		w.relay(c, early)
+		w.holds(time.Millisecond, early)
+		if w.offered = nil; !together {
+			if w.relay(c, long); len(w.offered) > 0 {
+				t.Fatal("the long frame is not named")
+			}
+		}
+		w.relay(c, long, short)
+		w.rule.Countersigned(w.Ledger.Tip().Index, false)
+		had := len(w.offered) == 2
+		w.holds(late) // cut while the leader asks
+		w.holds(0, long, short)
+		if blamed := w.records > 0 || w.rule.Complaint() != ""; blamed != had {
+			t.Errorf("relayed together: %v; the leader had both: %v; %d delay records, and the complaint %q", together, had, w.records, w.rule.Complaint())
+		}
 	}
 }
