@@ -138,7 +138,7 @@ func (l *Ledger) noteGrowth(r *record, u *stepUndo, issued date, hadValue bool, 
 	if l.grown, l.lapsing = l.grown+more.bytes, l.lapsing+more.lapsing; l.room.full && !r.once {
 		l.spareUsed += max(more.bytes, 0) // a deleted record's memory is not free at once
 	}
-	if s := u.session; !s.rights.Writes(nil) {
+	if s := l.work.journal.sessionOf(u); !s.rights.Writes(nil) {
 		s.added = added{s.added.bytes + more.bytes, s.added.undated + more.undated, s.added.lapsing + more.lapsing}
 	}
 }

@@ -104,14 +104,14 @@ func (l *Ledger) makeFirm(first *lone) {
 }
 
 // undoLone takes back a step on a ticket that was lone then and still is. A request's steps are undone from its last ticket to its first.
-func (l *Ledger) undoLone(r *record, kind lock.Kind, op uint64, u *stepUndo) {
-	open := &u.session.requests.lone
+func (l *Ledger) undoLone(r *record, s *session, kind lock.Kind, op uint64, u *stepUndo) {
+	open := &s.requests.lone
 	next := open.Take(op)
 	if kind.Draws() {
 		l.removeLone(l.lone(r.queue))
 		return
 	}
-	t := l.addLone(r, u.session, u.made, u.issued)
+	t := l.addLone(r, s, u.made, u.issued)
 	t.next = next
 	open.Put(op, t)
 }

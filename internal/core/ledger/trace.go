@@ -31,7 +31,7 @@ func (l *Ledger) WaitersSteps() []Step {
 	contested := map[slot]bool{}
 	if n := len(l.journals); n > 0 {
 		for u := range l.journals[n-1].backward {
-			if u.claim != nil {
+			if u.claim != 0 {
 				contested[u.slot] = true
 			}
 		}
@@ -47,7 +47,8 @@ func (l *Ledger) trace(wanted func(slot) bool) (steps []Step, before map[*record
 		return nil, nil
 	}
 	before = map[*record]Step{}
-	for u, replaced := range l.journals[len(l.journals)-1].backward {
+	j := l.journals[len(l.journals)-1]
+	for u, replaced := range j.backward {
 		if !wanted(u.slot) {
 			continue
 		}
@@ -56,7 +57,7 @@ func (l *Ledger) trace(wanted func(slot) bool) (steps []Step, before map[*record
 		if !known {
 			step = Step{Entry: r.last.Unpack(), Content: l.content(r)}
 		}
-		step.Session, step.Pin = u.session.stamp.Session, u.claim != nil && u.claim.Owner.request.hasHome()
+		step.Session, step.Pin = j.sessionOf(u).stamp.Session, u.claim != 0 && j.claimOf(u).Owner.request.hasHome()
 		steps = append(steps, step)
 		if step.Entry = u.last.Unpack(); u.replaced {
 			step.HasValue, step.Value = len(replaced) > 0 || hasEmptyValue(step.Name, &u.last), replaced
