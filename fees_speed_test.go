@@ -93,7 +93,8 @@ func (r *feeRun) run() {
 		all.Go(func() {
 			ctx, cancel := context.WithCancel(context.Background()) // its own, as Client advises
 			defer cancel()
-			for time.Since(r.began) < *feeTime && r.transfer(ctx, r.clients[n%len(r.clients)]) {
+			for goesOn := true; goesOn && time.Since(r.began) < *feeTime; {
+				goesOn = r.transfer(ctx, r.clients[n%len(r.clients)])
 			}
 		})
 	}

@@ -2,7 +2,7 @@ package span
 
 import (
 	"errors"
-	"hash/maphash"
+	"hash/crc32"
 	"slices"
 	"sync"
 
@@ -29,13 +29,11 @@ type Homes struct {
 
 // usage is that of one name. Another name that falls on its place counts against it, so the one that is named most stays.
 type usage struct {
-	name  uint64 // its hash
+	name  uint32 // its hash
 	count uint16
 	open  int32 // jobs under way
 	busy  bool  // two jobs have named it at once, or one has waited in its shard
 }
-
-var nameSeed = maphash.MakeSeed()
 
 // Plan is how one Apply goes about its attempts.
 type Plan struct {
@@ -50,11 +48,11 @@ type Plan struct {
 
 type followed struct {
 	*usage
-	name  uint64
+	name  uint32
 	shard uint16
 }
 
-// Begin chooses the shard of a job's most used busy record as its home, if it has such a record. End must follow.
+// Begin chooses the shard of a job's most used busy record as its home, if that stands out. End must follow.
 func (h *Homes) Begin(shardOf func([]byte) uint16, claims []wire.Claim, changes []wire.Change) Plan {
 	p, ids := Plan{homes: h}, wire.IDs(claims)
 	if !small(changes) {
@@ -62,7 +60,7 @@ func (h *Homes) Begin(shardOf func([]byte) uint16, claims []wire.Claim, changes 
 	}
 	p.followed = make([]followed, 0, len(claims)-ids)
 	for _, claim := range claims[ids:] {
-		p.followed = append(p.followed, followed{name: maphash.Bytes(nameSeed, claim.Name), shard: shardOf(claim.Name)})
+		p.followed = append(p.followed, followed{name: crc32.ChecksumIEEE(claim.Name), shard: shardOf(claim.Name)})
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -71,9 +69,13 @@ func (h *Homes) Begin(shardOf func([]byte) uint16, claims []wire.Claim, changes 
 	for i := range p.followed {
 		f := &p.followed[i]
 		if f.usage = h.use(f.name); f.usage != nil && f.busy && f.count > most {
-			p.Posts, p.Home, most = true, f.shard, f.count
+			p.Home, most = f.shard, f.count
 		}
 	}
+	// A record that is about as busy would be held anyway. And clients would differ on the home, and keep giving way to one another.
+	p.Posts = most > 0 && !slices.ContainsFunc(p.followed, func(f followed) bool {
+		return f.usage != nil && f.busy && f.shard != p.Home && f.count > most/2
+	})
 	return p
 }
 
@@ -97,7 +99,7 @@ func (h *Homes) age() {
 }
 
 // use counts a job that names a record. It returns nil if another name has the place.
-func (h *Homes) use(name uint64) *usage {
+func (h *Homes) use(name uint32) *usage {
 	u := &h.names[name%followedNames]
 	if u.name != name && u.count > 1 {
 		u.count--

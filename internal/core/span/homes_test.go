@@ -39,21 +39,32 @@ func TestTheMostUsedOfTheBusyRecordsIsTheHomeAndIsForgottenInTime(t *testing.T) 
 	var h Homes
 	for _, fees := range []string{"c-fees", "b-fees"} {
 		first := begin(&h, fees)
-		for n := range 20 * followedNames {
+		for n := range 4 * followedNames {
 			warm := begin(&h, "a-warm", fees)
 			p := begin(&h, fmt.Sprint("a-", n), "a-warm", fees)
-			cold := begin(&h, fmt.Sprint("a-other-", n), fees)
+			for i := range 4 {
+				cold := begin(&h, fmt.Sprint("a-", i, "-", n), fees)
+				cold.End(nil)
+			}
 			if n > followedNames && (!p.Posts || p.Home != uint16(fees[0]-'a')) {
 				t.Fatalf("job %d: %+v", n, p)
 			}
 			warm.End(nil)
 			p.End(nil)
-			cold.End(nil)
 		}
 		first.End(nil)
 	}
 	if p := begin(&h, "c-fees"); p.Posts {
 		t.Fatal("a record that is no longer used is still taken for busy")
+	}
+}
+
+func TestAJobWithBusyRecordsInTwoShardsLocksInOrder(t *testing.T) {
+	var h Homes
+	for n := range 3 {
+		if p := begin(&h, "a-fees", "b-tax"); p.Posts {
+			t.Fatalf("job %d: %+v", n, p)
+		}
 	}
 }
 

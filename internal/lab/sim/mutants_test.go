@@ -126,6 +126,13 @@ var mutants = []mutant{
 	{across + "release a pin when its lease is lost", "core/session/across.go", "r.isPin() && r.granted", "false"},
 	{across + "forget before every pin is written", "core/span/span.go", "r.all(func(l *leg) bool { return l.saved })", "true"},
 	{across + "ignore what a step cites", "core/ledger/cut.go", "add(s.cites, id)", "add(s.cites[:0], id)"},
+	{across + "tell no lent pin that it is wanted", "core/ledger/ops.go", "l.tellLenders(req)", "_ = req"},
+	{across + "give way for a pin that is not lent", "core/span/post.go", "l.wanted && r.lends(l)", "l.wanted || l.held && l.n > 0"},
+	{across + "run a post with an aborted pin", "core/ledger/posts.go", " || home.barredFrom(p.Legs)", ""},
+	{across + "post though a pin's condition has failed", "core/span/post.go", "p.tail.Stop = uint16(claims[result.Claim] - result.Claim + 1)", ""},
+	{across + "save a refusal in only some of its ids", "protocol/job/job.go", "if p.Post.LeavesIDs {", "if false {"},
+	{across + "ask no higher home again", "core/ledger/orphans.go", "range uint16(len(l.file.Shards)) {", "range l.shard {"},
+	{across + "refuse a post in a freeze", "core/ledger/ops.go", " && !l.continues(s, op)", ""},
 	{across + "leave a cut incomplete", "core/ledger/cut.go", "ledgers[f.To()].unpin(f)", "_ = f"},
 
 	{changing + "take an order of a lower version", "core/members/orders.go", "!o.replaces(c.orderID(), last.decided())", "o.id == c.orderID()"},
