@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -60,7 +61,19 @@ func (l *loader) pick(r *rand.Rand, kinds string, n int) (names []string, tag in
 	if cross {
 		tag = l.tag(r)
 	}
-	return names, tag
+	return l.withFee(r, names, l.fee/10), tag
+}
+
+const feePrefix = "a/fee/"
+
+// withFee may add a record that is busy enough for its shard to decide the job, as docs/shards.md says under "A hot account".
+// One is in the first shard, and the other in the second, which may lie between the job's other shards or above them.
+func (l *loader) withFee(r *rand.Rand, names []string, share float64) []string {
+	fee := fmt.Sprintf("%s{t%d}", feePrefix, l.tags[r.IntN(2)%len(l.tags)])
+	if r.Float64() >= share || slices.Contains(names, fee) {
+		return names
+	}
+	return append(names, fee)
 }
 
 func (l *loader) tag(r *rand.Rand) int { return l.tags[r.IntN(len(l.tags))] }
@@ -199,7 +212,7 @@ func (w *worker) plainApply() {
 		w.changes(o, w.r, names, o.ID, true)
 	} else {
 		names, tag := w.pick(w.r, "aaaaarr", w.count(w.r))
-		w.changes(o, w.r, names, o.ID, true)
+		w.changes(o, w.r, w.withFee(w.r, names, w.fee), o.ID, true)
 		w.marker(o, tag)
 		k := &o.Keys[len(o.Keys)-1]
 		k.Act, k.raw, k.Sent = "put", []byte("v:"+o.ID), "v:"+o.ID
@@ -253,7 +266,7 @@ func (w *worker) job() {
 				// Both variants have the same records, and differ in their changes.
 				o.Marker = fmt.Sprintf("j/%d/{t%d}", n, tag)
 				id := fmt.Sprintf("job%d%s", n, variant)
-				w.changes(o, r, names, id, false)
+				w.changes(o, r, w.withFee(r, names, w.fee), id, false)
 				o.Keys = append(o.Keys, Key{Name: o.Marker, Exclusive: true, Act: "put", raw: []byte("v:" + id), Sent: "v:" + id})
 			} else {
 				for _, n := range append(names, o.Marker) {

@@ -78,6 +78,18 @@ func falsify(dir string) int {
 				*t = Op{ID: t.ID, Client: o.Client, Kind: "read", Call: o.Call, Got: o.Got, Err: "ok", Keys: half}
 			})
 		}},
+		{"no one order fits", func(o *Op, k *Key) bool { // a read that sees a fee without its payment, which is in a lower shard
+			i := slices.IndexFunc(o.Keys, func(fee Key) bool {
+				return strings.HasPrefix(fee.Name, feePrefix) && shardOf(fee.Name, base.shards) > shardOf(k.Name, base.shards)
+			})
+			if !o.applied() || i < 0 || k.Act != "add" || state(k, k.Ver-1) == nil {
+				return false
+			}
+			half := []Key{{Name: k.Name, Seen: true, Ver: k.Ver - 1, Val: state(k, k.Ver-1).val}, {Name: o.Keys[i].Name, Seen: true, Ver: o.Keys[i].Ver, Val: o.Keys[i].Val}}
+			return anew(o, func(t *Op) {
+				*t = Op{ID: t.ID, Client: o.Client, Kind: "read", Call: o.Call, Got: o.Got, Err: "ok", Keys: half}
+			})
+		}},
 		{"one version, two values", func(o *Op, k *Key) bool { return o.Kind == "read" && hot(k) && set(&k.Val, "12345") }},
 		{"never written", func(o *Op, k *Key) bool { return o.Kind == "read" && k.Seen && k.Ver == 0 && set(&k.Val, "v:forged") }},
 		{"gives version 0", func(o *Op, k *Key) bool {

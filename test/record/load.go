@@ -42,7 +42,7 @@ type mix struct {
 	cross, short, long float64
 	big, hot, updates  float64
 	skew, wide, narrow float64
-	netting            float64
+	netting, fee       float64
 	longest, retention time.Duration
 	began              int64
 }
@@ -89,6 +89,7 @@ func parseLoad(args []string) *loader {
 	f.Float64Var(&l.long, "long", .002, "the share of long holds")
 	f.Float64Var(&l.big, "big", .02, "the share of large values")
 	f.Float64Var(&l.hot, "hot", 0, "the share of picks that go to a tag's hottest record")
+	f.Float64Var(&l.fee, "fee", .3, "the share of Applys that also name one of two fee accounts; other calls do so a tenth as often")
 	f.Float64Var(&l.updates, "updates", 0, "the share of Acquires that become Updates")
 	f.Float64Var(&l.skew, "skew", 2, "how uneven the picks are; 1 is even")
 	f.Float64Var(&l.wide, "wide", 0, "the share of calls with over 100 records")
