@@ -62,6 +62,15 @@ func (c *checker) serial() {
 			}
 		}
 	}
+	// Only the feed shows which versions belong together if their writer got no answer.
+	for _, o := range c.commits {
+		o.node = node(o)
+		for _, k := range o.Keys {
+			s := c.records[k.Name].states[k.Ver]
+			edge(s.pre, o.node)
+			edge(o.node, s.node)
+		}
+	}
 	colour := make([]uint8, len(edges))
 	var path []int32
 	var visit func(n int32)

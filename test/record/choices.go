@@ -324,6 +324,14 @@ func (w *worker) peek(name string) {
 	w.read(o)
 }
 
+// peekBehindFees races the writes of a job that a fee account's shard has just decided to the job's other shards.
+func (w *worker) peekBehindFees() {
+	for range 4 {
+		w.peek(w.withFee(w.r, nil, 1)[0])
+		w.peek(fmt.Sprintf("a/0/{t%d}", w.tag(w.r)))
+	}
+}
+
 // lookAgain peeks at what the call has just written, and lists it: now and then, and always if its answer came after its deadline.
 func (w *worker) lookAgain(o *Op) {
 	saved := o.applied() || o.How == "commit" && o.EndErr == "ok"
@@ -360,6 +368,8 @@ func (w *worker) one() {
 		w.update(o)
 	case p < 46:
 		w.read(w.reading("get"))
+	case p < 48:
+		w.peekBehindFees()
 	case p < 52:
 		w.peek(w.reading("peek").Keys[0].Name)
 	case p < 53:
