@@ -62,3 +62,7 @@ Without two witnesses the burst fell to 311,000, since every round then waited f
 
 With eight shards and 30 million records, every node was killed after 12 s at 1.75 million, and started 2 s later. The first grants came after 5 s, and the load's rate after 14. 870 holders lost their locks.
 That found [a bug in the calling of spares](spares-after-an-outage.md).
+
+## Offers
+
+The leader took in 25 MB a second at the peak and 61 to 77 in the burst, of which its clients' frames are only 12 and 25. The rest is the witnesses' offers of those frames, since a hop is longer than their grace. Do they lengthen the round?
