@@ -44,7 +44,7 @@ Below that peak, frames are the cost. "Time four levers in turns on separate mac
 | 25,000, before an agent is killed | 118,000 | 100 | 1,100 | The hosts took 5 cores from two agents. |
 | the 10 s after that | 114,000 | 64 | 3,600 | 183 calls failed. The rate stayed over 109,000 in every second, and the median part's p99 was as before after 1 s. |
 
-That cluster was too disturbed to show what the kill costs in latency. Before it, an honest leader lost its epoch: three witnesses found that it had left a write unstamped for 10 to 19 ms, with a tolerance of 5.
+That cluster was too disturbed to show what the kill costs in latency. Before it, an honest leader lost its epoch: that was [a bug in the offers](bugs/short-offer-behind-long-blames-leader.md).
 
 Two more runs never began. The benchmark's loading asked the agents for more than one key's share, and took their refusal for a failure. It now waits.
 
@@ -58,11 +58,33 @@ These had one shard and 16 direct clients, on 396c9060. No call failed in them.
 | two witnesses miss the burst, and a third hangs 8 s after their return | 65 ms | when the burst's backlog had gone, 12 s after it | 250 ms: met |
 | a witness that runs for 100 ms of every 400 is needed, after 8 s of that | 3.1 s | never: 85,000 of 120,000 are served | 250 ms: missed |
 
+The slow witness had no time to spare. In a profile its core ran for all the time that it was given, and 83% of that was the replay of fetched log, which is already done in bulk.
+Its pauses of 300 ms are themselves over the target. And once each round waits for them, 25,000 workers cannot do 120,000 a second.
+
 Without two witnesses the burst fell to 311,000, since every round then waited for one whose host took 3 cores.
 
 With eight shards and 30 million records, every node was killed after 12 s at 1.75 million, and started 2 s later. The first grants came after 5 s, and the load's rate after 14. 870 holders lost their locks.
 That found [a bug in the calling of spares](spares-after-an-outage.md).
 
+**One shard of 30 million does not fit these machines.** Their disks had 24 GB free, and the shard was full at about 18 million, as [its sizing](../docs/sizing.md#disk) says. With 15 million, on bc932b5d, service came 11.8 s after the start.
+The three quickest witnesses loaded for 5.1 to 7.4 s, and then replayed for 0.8 to 4.0. Twice the records would make that about 19 s, by arithmetic. But that burst was only half served, since the leader's host took 4 cores, so there was less to replay.
+The other two witnesses had fallen behind in the import, and were ready after 34 and 58 s.
+
+**A slow leader stays.** In that run a transfer took 64 at 120,000, while the standby's host took nothing. The witnesses replace a leader that is silent or holds writes back, but not one that is slow at everything.
+
 ## Offers
 
 The leader took in 25 MB a second at the peak and 61 to 77 in the burst, of which its clients' frames are only 12 and 25. The rest is the witnesses' offers of those frames, since a hop is longer than their grace. Do they lengthen the round?
+
+"Time later and smaller offers too" took turns of 2 s with one shard, 16 clients and Zipf 0.3. Each figure is the p50 of one turn. The hosts took up to 2.5 cores.
+
+| | at 120,000 | at 350,000 | MB a second into the leader, at 120,000 |
+|---|---|---|---|
+| as it is | 31, 32, 18, 19 | 29, 73, 38, 42 | 21 |
+| the grace is the whole tolerance | 36, 29, 22, 18 | 27, 162, 33, 31 | 12 |
+| every offer is only a name | 43, 24, 21, 20 | 31, 259, 29, 31 | 13 |
+| batches 2 ms apart | 44, 20, 19, 20 | 39, 264, 28, 33 | 20 |
+| at most four frames in a round | 40, 22, 18, 21 | 39, 48, 33, 33 | 22 |
+| Reno | 33, 20, 19, 21 | 43, 38, 40, 29 | 23 |
+
+**No lever shows beside the hosts' noise,** and in the quiet turns the product as it is was the quickest. The first two would also give a cheat more time, so we kept neither.
