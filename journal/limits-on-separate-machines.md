@@ -88,3 +88,7 @@ The leader took in 25 MB a second at the peak and 61 to 77 in the burst, of whic
 | Reno | 33, 20, 19, 21 | 43, 38, 40, 29 | 23 |
 
 **No lever shows beside the hosts' noise,** and in the quiet turns the product as it is was the quickest. The first two would also give a cheat more time, so we kept neither.
+
+## A bad network at the peak
+
+The bug in the offers needed a load and real links together. What else does? One long run at 120,000 meets lost packets, jitter, a thin link and slow disks in turn.
