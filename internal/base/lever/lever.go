@@ -18,7 +18,7 @@ const Slot = 2 * time.Second
 var Ways = strings.Split(os.Getenv("LL_TRIAL"), ",")
 
 // The switches.
-var Reno, Gap, Few, Many, Gather atomic.Bool
+var Reno, Gap, Few, Many, Gather, Late, Names atomic.Bool
 
 func init() {
 	if Ways[0] == "" {
@@ -28,7 +28,7 @@ func init() {
 		for {
 			now := time.Now()
 			way, was := Ways[int(now.UnixNano()/int64(Slot))%len(Ways)], Reno.Load()
-			for name, on := range map[string]*atomic.Bool{"reno": &Reno, "gap": &Gap, "few": &Few, "many": &Many, "gather": &Gather} {
+			for name, on := range map[string]*atomic.Bool{"reno": &Reno, "gap": &Gap, "few": &Few, "many": &Many, "gather": &Gather, "late": &Late, "names": &Names} {
 				on.Store(strings.Contains(way, name))
 			}
 			if Reno.Load() {
