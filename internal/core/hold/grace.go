@@ -1,6 +1,5 @@
 package hold
 
-import "github.com/lockledger/lockledger/internal/base/lever"
 import (
 	"time"
 
@@ -19,9 +18,6 @@ const longestGrace = 1500 * time.Microsecond
 func (r *Rule) date(o *relay, m *wire.Relay) {
 	if o.came = r.witness.Now(); m.Fresh && !r.large(o) && (!o.IsBundle() || !r.wary()) {
 		o.due = o.came + min(r.file.Tolerance/2, longestGrace)
-		if lever.Late.Load() {
-			o.due = o.came + r.file.Tolerance
-		}
 	}
 }
 

@@ -1,6 +1,5 @@
 package hold
 
-import "github.com/lockledger/lockledger/internal/base/lever"
 import (
 	"cmp"
 	"slices"
@@ -53,7 +52,7 @@ func (r *Rule) remind() {
 // byName reports whether a name may stand for a small frame, given whether the link is full.
 func (r *Rule) byName(o *relay, full bool) bool {
 	near := r.trips.Path() != 0 && r.trips.Path() <= core.UsualJitter
-	return (full || o.ofGateway() && !r.wary() || near && (lever.Names.Load() || len(o.Ops) >= core.LongFrame)) && !r.large(o) && o.Number > max(o.session.asked, o.session.unlinked)
+	return (full || o.ofGateway() && !r.wary() || near && len(o.Ops) >= core.LongFrame) && !r.large(o) && o.Number > max(o.session.asked, o.session.unlinked)
 }
 
 // precedesWhole reports whether a later frame of o's session goes whole among some offers. Then o must too:

@@ -1,6 +1,5 @@
 package session
 
-import "github.com/lockledger/lockledger/internal/base/lever"
 import "time"
 
 // This file decides when the next frame leaves, and which calls need a turn before that.
@@ -57,16 +56,7 @@ func (s *Session) due() (time.Duration, bool) {
 	if o.handOff || len(o.buf) >= smallFrame {
 		pacer.Among, pacer.Sharing = 1, 1 // a hot record or a bulk of data goes as fast as with one shard
 	}
-	if lever.Many.Load() {
-		pacer.Among = 1
-	}
 	due, room := pacer.Due(len(s.frames), max(o.weight, waiting))
-	if lever.Few.Load() && len(s.frames) > 0 {
-		due = max(due, pacer.Last()+pacer.Round()/2)
-	}
-	if lever.Gather.Load() && len(s.frames) > 0 {
-		due = max(due, pacer.Last()+pacer.Round()/4)
-	}
 	// Otherwise a leader could keep a write here by leaving reads unanswered.
 	room = room || len(o.requests[writes]) > 0 && s.open[writes] < leastWrites
 	gather := s.gather()

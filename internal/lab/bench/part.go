@@ -1,6 +1,5 @@
 package bench
 
-import "github.com/lockledger/lockledger/internal/base/lever"
 import (
 	"context"
 	"errors"
@@ -62,22 +61,10 @@ func (b *Bench) Meet(ctx context.Context, name string) error {
 	if err == nil && come[0] > parts {
 		return fmt.Errorf("%d parts have already met as %q; give each run a new name", parts, name)
 	}
-	last := err == nil && come[0] == parts
 	defer everySecond(func() { b.progress("waiting for the other parts") })()
 	for err == nil && come[0] < parts {
 		time.Sleep(meetEvery)
 		come, err = c.Get(ctx, names, come[:0])
-	}
-	if cycle := int64(lever.Slot) * int64(len(lever.Ways)); len(lever.Ways) > 1 {
-		// All parts must pick the same start, so the last to come names it.
-		at := []string{names[0] + "/at"}
-		if last {
-			_, err = c.Apply(ctx, Request{Names: at, Exclusive: true}, []int64{(time.Now().UnixNano()+1e9)/cycle + 1}, nil)
-		}
-		for come[0] = 0; err == nil && come[0] == 0; time.Sleep(meetEvery) {
-			come, err = c.Get(ctx, at, come[:0])
-		}
-		time.Sleep(time.Until(time.Unix(0, come[0]*cycle)))
 	}
 	return err
 }
