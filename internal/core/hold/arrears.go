@@ -46,7 +46,7 @@ func (r *Rule) handOn(o *relay) {
 		a.present = passing{}
 		a.epochs++
 	}
-	if a.epochs >= HandedOn && o.checked && o.stampable() && r.witness.Now()-a.since > o.patience() {
+	if a.epochs >= HandedOn && o.checked && o.stampable() && r.witness.Now()-a.since > o.patience() && r.genuine(o) {
 		for i := range a.earlier {
 			r.record(evidence.WithheldFrame, o, &a.earlier[i], a.since, a.wall)
 		}

@@ -65,3 +65,23 @@ func TestABatchThatOnlyShowsAWriteSparesTheLeaderNeitherHoldNorBlame(t *testing.
 		t.Error("the leader may ignore it for ever")
 	}
 }
+
+// A batch that has come puts off the check of a late offer's signature.
+func TestAFalseRelayThatABatchShowsBlamesNobody(t *testing.T) {
+	w := newWitness(t)
+	c := w.Worker(1)
+	f := c.Frame(write(1))
+	f.Signature[0] ^= 1
+	w.relayFresh(c, f)
+	w.rule.Brought([]wire.Frame{f})
+	if w.holds(late); !w.holds(late) || w.hungUp {
+		t.Fatal("its signature is checked at once")
+	}
+	w.now += 2 * hold.Patience
+	if w.rule.Judge(w.now); w.rule.Complaint() != "" || w.records > 0 || w.rule.Neglected() {
+		t.Error("the leader is blamed for it")
+	}
+	if w.holds(0) || !w.hungUp {
+		t.Error("it goes on holding batches")
+	}
+}

@@ -253,7 +253,7 @@ func (r *Rule) check(o *relay, l *ledger.Ledger) {
 	tight := s.stamped == 0 && (s.tight || l.Tight(s.opener.Key))
 	if barred(s, l) || l.Fit(&s.frames[s.find(s.stamped+1)].Frame) != ledger.Next {
 		r.refuse(s)
-	} else if !o.checked && r.signed(o) {
+	} else if (r.closing(o) || r.signed(o)) && !o.checked {
 		o.checked = true
 		o.knock = len(o.Ops) == 0 && o.Number == s.stamped+1 && (tight || l.Resting(s.id))
 		o.holds = s.mayWrite && (o.knock || r.large(o) || o.ofGateway() || o.Number <= s.confirm || len(written(&o.Frame)) > 0)
@@ -265,9 +265,21 @@ func (r *Rule) check(o *relay, l *ledger.Ledger) {
 	}
 }
 
-// signed checks a frame's signature, and drops its link's relays if that is false.
+// closing reports whether a batch that has come is about to close an offer, whose signature then matters only for blame.
+// In a crowd most late offers are such, and checking them in the witness's turn would make the next ones late too.
+func (r *Rule) closing(o *relay) bool {
+	return o.Number <= o.session.brought && r.witness.Now()-o.first < resendAfter
+}
+
+// genuine checks a frame's signature. It must precede any blame.
+func (r *Rule) genuine(o *relay) bool {
+	o.genuine = o.genuine || verify.OuterFrames(r.file, r.shard, []wire.Frame{o.Frame})[0]
+	return o.genuine
+}
+
+// signed is genuine, and drops the link's relays if that is false.
 func (r *Rule) signed(o *relay) bool {
-	valid := verify.OuterFrames(r.file, r.shard, []wire.Frame{o.Frame})[0]
+	valid := r.genuine(o)
 	if !valid {
 		r.forged(o.session)
 	}
