@@ -6,9 +6,8 @@ import "time"
 
 const (
 	// A frame costs a signature and up to six writes, however little it has. So after a small one the next waits for
-	// the callers that a delivery wakes. Without deliveries, so many leave in a round. See journal/client-waves.md.
-	smallFrame    = 8 << 10
-	smallPerRound = 4
+	// the callers that a delivery wakes. See journal/client-waves.md.
+	smallFrame = 8 << 10
 	// In pacing, a write, or a release that others wait for, counts as this many operations: each keeps a record from everybody.
 	pressingWeight = 8
 )
@@ -28,9 +27,21 @@ func (w *wave) expected() int { return max(w.closings, 0) + max(w.requests, 0) }
 
 func (w *wave) over() bool { return w.begun && w.expected() == 0 }
 
-// gather is the longest that a frame waits for company. With fewer in flight, the next delivery is less worth waiting for.
+// gather is how long a frame waits for the next delivery: an eighth of a round for each frame in flight but one.
+// So a busy session's frames follow its deliveries, and a nearly idle one waits little.
 func (s *Session) gather() time.Duration {
-	return min(s.outbox.pacer.Round()*time.Duration(max(len(s.frames), 2))/(smallPerRound*smallPerRound), longestGather)
+	return min(s.outbox.pacer.Round()*time.Duration(max(len(s.frames)-1, 1))/8, longestGather)
+}
+
+// gatheredBy is when a frame leaves without the company that it awaits. If that were in the midst of a
+// wave, the commits and releases that it missed by microseconds would keep their locks until the next.
+func (s *Session) gatheredBy() time.Duration {
+	o := &s.outbox
+	by := o.pacer.Last() + s.gather()
+	if o.wave.begun {
+		return max(by, min(s.lastPart, by)+s.gather()/4)
+	}
+	return by
 }
 
 // awaitsCompany reports whether the next frame waits for more operations.
@@ -59,12 +70,14 @@ func (s *Session) due() (time.Duration, bool) {
 	due, room := pacer.Due(len(s.frames), max(o.weight, waiting))
 	// Otherwise a leader could keep a write here by leaving reads unanswered.
 	room = room || len(o.requests[writes]) > 0 && s.open[writes] < leastWrites
-	gather := s.gather()
 	if s.awaitsCompany() {
-		due = max(due, o.pacer.Last()+gather)
+		due = max(due, s.gatheredBy())
+	}
+	if len(s.frames) > 0 && !o.urgent && len(o.buf) < smallFrame {
+		due = max(due, o.pacer.Last()+o.crowd.spacing(o.pacer.Round()))
 	}
 	if waiting == 1 && len(o.closings) == 1 && o.closings[0].trails() {
-		due = max(due, o.closings[0].called+gather) // the caller's next request would otherwise wait behind its batch
+		due = max(due, o.closings[0].called+s.gather()) // the caller's next request would otherwise wait behind its batch
 	}
 	if pressing := o.weight > waiting || len(o.requests[writes]) > 0; !pressing {
 		if gap := o.crowd.gap(&s.rounds); gap > 0 {
@@ -94,7 +107,7 @@ func (s *Session) GathersUntil() (light, heavy time.Duration, calls int) {
 		due, _ := s.due()
 		light, heavy = min(due, o.pacer.Last()+s.renewEvery()), o.gathersWrites
 	case o.busy && s.awaitsCompany():
-		heavy = o.pacer.Last() + s.gather()
+		heavy = s.gatheredBy()
 		light = heavy
 	}
 	return light, heavy, o.wave.expected()
