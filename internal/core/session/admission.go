@@ -116,7 +116,7 @@ func (s *Session) noteSaturation(round time.Duration) {
 		}
 	}
 	o.silence.end(s.now, s.rounds.lasting())
-	o.saturated = s.rounds.queues(min(round, o.pacer.Round())) && (o.saturated || o.crowded && o.window.late)
+	o.saturated = s.rounds.queues(min(round, o.pacer.Round())) && (o.saturated || o.crowded && o.window.late) || o.crowded && o.window.contended()
 	if o.crowded || len(o.heavy) > 0 {
 		d.fullSince.CompareAndSwap(0, int64(s.now))
 	} else {

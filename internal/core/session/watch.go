@@ -76,6 +76,7 @@ func (s *Session) watchEvery() time.Duration {
 
 // watchQueue is given the receipt of a ticket that has to wait. The further back it is, the less often it looks, so that a long queue costs little.
 func (s *Session) watchQueue(receipt *wire.Item) {
+	s.outbox.window.queued++
 	w, ahead := &s.timing.watch, min(receipt.Ticket-receipt.After.Oldest, uint64(longestWatch/watchPerTicket))
 	w.queued = min(cmp.Or(w.queued, longestWatch), waiterWatch+time.Duration(ahead)*watchPerTicket)
 }

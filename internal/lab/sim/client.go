@@ -41,7 +41,7 @@ func (w *World) addClient(member *cluster.Member, lease time.Duration) *Client {
 	var starts []func(core.Env) core.Core
 	for shard := range uint16(w.Shards) {
 		starts = append(starts, func(env core.Env) core.Core {
-			return session.New(env, session.Config{Member: c.Member, Shard: shard, ID: id, Lease: c.Lease, Signer: signer, Gateways: len(w.Gateways)})
+			return session.New(env, session.Config{Member: c.Member, Shard: shard, ID: id, Lease: c.Lease, Signer: signer, Gateways: len(w.Gateways), Unsent: w.Unsent})
 		})
 	}
 	c.run(starts)
@@ -77,9 +77,9 @@ type Call struct {
 func (c *Client) Acquire(claims ...wire.Claim) *Call { return c.claim(wire.Acquire, claims) }
 
 // AcquireWithin asks for a record, and tells the session that its worker will give up after d.
-func (c *Client) AcquireWithin(d time.Duration, claim wire.Claim) *Call {
-	op := session.OpOf(wire.Op{Verb: wire.Acquire, Claims: []wire.Claim{claim}})
-	call := &Call{Request: session.Request{Op: op, Deadline: c.Now() + d}, client: c, shard: c.w.File.ShardOf(claim.Name)}
+func (c *Client) AcquireWithin(d time.Duration, claims ...wire.Claim) *Call {
+	op := session.OpOf(wire.Op{Verb: wire.Acquire, Claims: claims})
+	call := &Call{Request: session.Request{Op: op, Deadline: c.Now() + d}, client: c, shard: c.w.File.ShardOf(claims[0].Name)}
 	r := &call.Request
 	r.Watcher = watcher{call}
 	c.Do(call.shard, func() {

@@ -4,14 +4,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core/session"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
 // surge is the load of the drill's scenario overload: one write to nine reads, on records that nobody else wants.
@@ -21,6 +25,7 @@ type surge struct {
 	clients  []*sim.Client
 	holders  []*sim.Call
 	jobs     int
+	records  int           // if set, jobs draw theirs from so many, and a write takes two
 	value    string        // of each write
 	deadline time.Duration // of each job that is offered
 	// Jobs so far: those that have succeeded, the writes among them, and those that their client has refused.
@@ -34,7 +39,13 @@ func newSurge(t *testing.T, clients, bandwidth int) *surge {
 
 func seededSurge(t *testing.T, seed uint64, clients, bandwidth int) *surge {
 	t.Helper()
-	s := &surge{World: start(t, sim.Config{Seed: seed, CheckpointAfter: 1 << 30}), value: "1", deadline: 250 * time.Millisecond}
+	return surgeIn(t, sim.Config{Seed: seed}, clients, bandwidth)
+}
+
+func surgeIn(t *testing.T, config sim.Config, clients, bandwidth int) *surge {
+	t.Helper()
+	config.CheckpointAfter = 1 << 30
+	s := &surge{World: start(t, config), value: "1", deadline: 250 * time.Millisecond}
 	for i := range clients {
 		c := s.AddClient(cluster.Worker, 0)
 		s.clients, s.holders = append(s.clients, c), append(s.holders, c.Acquire(sim.Exclusive(fmt.Sprint("held", i))))
@@ -54,7 +65,16 @@ func (s *surge) job(c *sim.Client, writes bool, limit time.Duration, done func(o
 	if s.jobs++; writes {
 		claim = sim.Exclusive
 	}
-	call, over := c.AcquireWithin(limit, claim(fmt.Sprint(s.jobs))), false
+	claims := []wire.Claim{claim(fmt.Sprint(s.jobs))}
+	if s.records > 0 {
+		random := rand.New(rand.NewPCG(uint64(s.jobs), 0))
+		first := random.IntN(s.records)
+		second := (first + 1 + random.IntN(s.records-1)) % s.records
+		if claims[0] = claim(fmt.Sprintf("%06d", first)); writes {
+			claims = []wire.Claim{claim(fmt.Sprintf("%06d", min(first, second))), claim(fmt.Sprintf("%06d", max(first, second)))}
+		}
+	}
+	call, over := c.AcquireWithin(limit, claims...), false
 	call.Changed = func() {
 		switch {
 		case over:
@@ -164,6 +184,7 @@ func (s *surge) bear(t *testing.T, o overload, leastWrites int) {
 
 // These are the targets of the scenario overload, whose rates and times on real processes depend on the machine.
 func TestOverloadKeepsItsGoodputAndEnds(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	const tick, peak = time.Second / 2, 20_000
 	const light = peak / 10 // in a tick
@@ -185,6 +206,7 @@ func TestOverloadKeepsItsGoodputAndEnds(t *testing.T) {
 
 // Here a write costs several reads, as on real processes, so at three times the peak the writes alone would fill the links.
 func TestOverloadShedsCostlyWrites(t *testing.T) {
+	lengthy.Test(t)
 	const hurried, patient = 250 * time.Millisecond, 2 * time.Second
 	for _, c := range []struct {
 		bytes, bandwidth int
@@ -213,6 +235,7 @@ func TestOverloadShedsCostlyWrites(t *testing.T) {
 
 // Commits that wait for credit leave in order. These seeds had each leave just too late, for seconds on end.
 func TestCommitsThatAreTooLateKeepNoOthersFromTheLink(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, seed := range []uint64{2, 6} {
 		s := seededSurge(t, seed, 16, 400_000)
@@ -224,6 +247,7 @@ func TestCommitsThatAreTooLateKeepNoOthersFromTheLink(t *testing.T) {
 
 // One client's relays fill its own links. If it takes that for a longer path, it opens its window, and the leader's copies of its frames shut the others out.
 func TestAClientThatFillsItsOwnLinksCrowdsOutNoOther(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for seed := range uint64(3) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -240,6 +264,7 @@ func TestAClientThatFillsItsOwnLinksCrowdsOutNoOther(t *testing.T) {
 
 // A collapse can spare most seeds.
 func TestOverloadOnVeryThinLinks(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -252,8 +277,23 @@ func TestOverloadOnVeryThinLinks(t *testing.T) {
 	}
 }
 
+// Here the locks are the limit, long before the links. Waiters take no room in a window, so they piled up, and after a second nothing succeeded.
+func TestAnOverloadOfLocksKeepsItsGoodput(t *testing.T) {
+	lengthy.Test(t)
+	const peak = 11_500 // the most that 250 to 2,000 patient workers got from 0.5.0's window
+	for _, deadline := range []time.Duration{250 * time.Millisecond, 2 * time.Second} {
+		t.Run(fmt.Sprint(deadline), func(t *testing.T) {
+			t.Parallel()
+			s := surgeIn(t, sim.Config{Unsent: new(atomic.Int64)}, 4, 400_000)
+			s.records, s.deadline = 800, deadline
+			s.bear(t, overload{peak, 3, 4}, 70)
+		})
+	}
+}
+
 // Each waiting call costs its process a goroutine, whose stack the collector scans.
 func TestAnOverloadWithLongDeadlinesPilesUpFewCalls(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	const peak = 10_000
 	s := newSurge(t, 1, 600_000)
@@ -293,6 +333,7 @@ func TestALightLoadIsServedBehindAWitnessThatStutters(t *testing.T) {
 
 // This is the scenario stampede, on links that its load fills to a quarter, and to three quarters.
 func TestAFailoverUnderACrowdCostsNothing(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for name, bandwidth := range map[string]int{"roomy": 2_000_000, "tight": 600_000} {
 		t.Run(name, func(t *testing.T) {
