@@ -90,7 +90,8 @@ func (c *Coder) Require(ok bool, problem string) {
 	}
 }
 
-func (c *Coder) take(n int) []byte {
+// Take reads n bytes without a copy, or returns nil.
+func (c *Coder) Take(n int) []byte {
 	if n > len(c.buf) {
 		c.Require(false, "cut short")
 		return nil
@@ -103,7 +104,7 @@ func (c *Coder) take(n int) []byte {
 // Fixed codes bytes of a known length.
 func (c *Coder) Fixed(b []byte) {
 	if c.reading {
-		copy(b, c.take(len(b)))
+		copy(b, c.Take(len(b)))
 	} else {
 		c.buf = append(c.buf, b...)
 	}
@@ -114,7 +115,7 @@ func (c *Coder) Bytes(b *[]byte) {
 	n := uint32(len(*b))
 	U32(c, &n)
 	if c.reading {
-		*b = c.take(int(n))
+		*b = c.Take(int(n))
 	} else {
 		c.buf = append(c.buf, *b...)
 	}
@@ -153,7 +154,7 @@ func (c *Coder) Tag(tag uint8) {
 func U8[T ~uint8](c *Coder, v *T) {
 	if !c.reading {
 		c.buf = append(c.buf, uint8(*v))
-	} else if b := c.take(1); b != nil {
+	} else if b := c.Take(1); b != nil {
 		*v = T(b[0])
 	}
 }
@@ -162,7 +163,7 @@ func U8[T ~uint8](c *Coder, v *T) {
 func U16[T ~uint16](c *Coder, v *T) {
 	if !c.reading {
 		c.buf = binary.BigEndian.AppendUint16(c.buf, uint16(*v))
-	} else if b := c.take(2); b != nil {
+	} else if b := c.Take(2); b != nil {
 		*v = T(binary.BigEndian.Uint16(b))
 	}
 }
@@ -171,7 +172,7 @@ func U16[T ~uint16](c *Coder, v *T) {
 func U32[T ~uint32 | ~int32](c *Coder, v *T) {
 	if !c.reading {
 		c.buf = binary.BigEndian.AppendUint32(c.buf, uint32(*v))
-	} else if b := c.take(4); b != nil {
+	} else if b := c.Take(4); b != nil {
 		*v = T(binary.BigEndian.Uint32(b))
 	}
 }
@@ -180,7 +181,7 @@ func U32[T ~uint32 | ~int32](c *Coder, v *T) {
 func U64[T ~uint64 | ~int64](c *Coder, v *T) {
 	if !c.reading {
 		c.buf = binary.BigEndian.AppendUint64(c.buf, uint64(*v))
-	} else if b := c.take(8); b != nil {
+	} else if b := c.Take(8); b != nil {
 		*v = T(binary.BigEndian.Uint64(b))
 	}
 }

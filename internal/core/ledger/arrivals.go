@@ -6,6 +6,7 @@ import (
 
 	threads "github.com/lockledger/lockledger/internal/base/ahead"
 	"github.com/lockledger/lockledger/internal/base/prefetch"
+	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -15,8 +16,9 @@ import (
 // arrival is a record between its chunk and the table.
 type arrival struct {
 	name, value []byte
-	last        wire.Packed
+	last        *wire.Packed
 	onlyEntry   bool // the record keeps its value
+	implied     bool // the entry lacks the hash of its content
 	touched     int64
 	hash        hashed // guesses the record, once there is one
 }
@@ -54,7 +56,6 @@ func (a *arrivals) update(l *Ledger) {
 			case in.onlyEntry && (r == nil || r.last.Kind() == 0):
 				a.stray = true
 			case in.onlyEntry:
-				*in.last.Content() = *r.last.Content()
 				in.fill(t, r)
 			case r != nil && in.last.Version() > 0 && t.overwrite(r, in.value):
 				in.fill(t, r)
@@ -84,7 +85,8 @@ func (a *arrivals) sort(t *table, in *arrival, at int32) {
 }
 
 func (l *Ledger) fetchFor(group []arrival) {
-	var sum byte
+	var room [groupSize]*record
+	records, sum := room[:0], byte(0)
 	for i := range group {
 		group[i].hash = l.hash(group[i].name)
 	}
@@ -93,20 +95,31 @@ func (l *Ledger) fetchFor(group []arrival) {
 	}
 	for i := range group {
 		if r := l.table.guess(&group[i].hash); r != nil {
-			sum += r.fetch() + l.table.changes[r.slot]
+			records = append(records, r)
 		}
 	}
-	for i := range group {
-		if r := group[i].hash.guess; r != nil {
-			sum += l.table.name(r)[0]
-		}
+	for _, r := range records {
+		sum += r.fetch() + r.span(1)[recordSize]
+	}
+	for _, r := range records {
+		sum += l.table.changes[r.slot] + l.table.name(r)[0]
 	}
 	prefetch.Keep(sum)
 }
 
 // fill gives r all but its value.
 func (in *arrival) fill(t *table, r *record) {
-	r.last, r.touched, r.headless, t.changes[r.slot] = in.last, in.touched, true, onDisk
+	var content [32]byte
+	switch {
+	case in.onlyEntry:
+		content = *r.last.Content()
+	case in.implied:
+		content = wire.ContentHash(in.name, sig.Sum(in.value))
+	default:
+		content = *in.last.Content()
+	}
+	r.last.Set(in.last)
+	*r.last.Content(), r.touched, r.headless, t.changes[r.slot] = content, in.touched, true, onDisk
 }
 
 // newCell is a record that its index has yet to get.

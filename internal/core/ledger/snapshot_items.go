@@ -82,7 +82,6 @@ type item struct {
 	ids       idWalk
 	idsRead   uint64
 	arrivals  arrivals
-	arrival   arrival // that is written
 	follows   follows // zero outside a supplement
 
 	supplements bool // may be read
@@ -323,32 +322,37 @@ func (it *item) readName(c *codec.Coder) slot {
 // codeRecord codes an itemRecord or an itemEntry. The second is of a record whose value the
 // disk has. The hash of its content is then the same too, so zeros stand for that, which compress.
 func (it *item) codeRecord(c *codec.Coder) {
-	t, r, in := &it.l.table, it.record, &it.arrival
+	onlyEntry := it.tag == itemEntry
 	if c.Reading() {
-		in = extend(&it.arrivals.list)
-	} else {
-		in.name, in.value, in.last, in.touched = t.name(r), t.value(r), r.last, r.touched
+		it.readRecord(c, extend(&it.arrivals.list), onlyEntry)
+		return
 	}
-	if in.onlyEntry = it.tag == itemEntry; in.onlyEntry {
-		clear(in.last.Content()[:])
-		in.value = nil
-	} else if it.impliesContent(in) && !c.Reading() {
-		clear(in.last.Content()[:])
+	t, r := &it.l.table, it.record
+	name, value := t.name(r), t.value(r)
+	c.Bytes(&name)
+	if c.Fixed(r.last[:]); onlyEntry || it.impliesContent(value) {
+		written := c.Rest()
+		clear((*wire.Packed)(written[len(written)-len(r.last):]).Content()[:])
 	}
-	c.Bytes(&in.name)
-	in.last.Code(c)
-	if codec.U64(c, &in.touched); !in.onlyEntry {
-		c.Bytes(&in.value)
-	}
-	c.Require(len(in.name) >= 1 && len(in.name) <= wire.MaxName, "bad name")
-	c.Require(len(in.value) <= wire.MaxValue, "value too large")
-	c.Require(!in.onlyEntry || it.follows.index != 0, "an entry outside a supplement")
-	if c.Reading() && c.Err() == nil && it.impliesContent(in) {
-		*in.last.Content() = wire.ContentHash(in.name, sig.Sum(in.value))
+	if codec.U64(c, &r.touched); !onlyEntry {
+		c.Bytes(&value)
 	}
 }
 
+// readRecord copies nothing, since another thread may make the record.
+func (it *item) readRecord(c *codec.Coder, in *arrival, onlyEntry bool) {
+	c.Bytes(&in.name)
+	in.last, in.value, in.onlyEntry = wire.ReadPacked(c), nil, onlyEntry
+	if codec.U64(c, &in.touched); !onlyEntry {
+		c.Bytes(&in.value)
+	}
+	in.implied = it.impliesContent(in.value)
+	c.Require(len(in.name) >= 1 && len(in.name) <= wire.MaxName, "bad name")
+	c.Require(len(in.value) <= wire.MaxValue, "value too large")
+	c.Require(!onlyEntry || it.follows.index != 0, "an entry outside a supplement")
+}
+
 // impliesContent reports whether a record comes without its content's hash, which is a sixth of a supplement of short values.
-func (it *item) impliesContent(in *arrival) bool {
-	return it.follows.index != 0 && len(in.value) > 0 && len(in.value) < wire.LongValue
+func (it *item) impliesContent(value []byte) bool {
+	return it.follows.index != 0 && len(value) > 0 && len(value) < wire.LongValue
 }

@@ -143,6 +143,20 @@ func (p *Packed) Hash() sig.Hash { return sig.Sum(p[:]) }
 // Code implements codec.Format.
 func (p *Packed) Code(c *codec.Coder) {
 	c.Fixed(p[:])
+	p.check(c)
+}
+
+// ReadPacked reads an entry, and leaves it where it is.
+func ReadPacked(c *codec.Coder) *Packed {
+	b := c.Take(len(Packed{}))
+	if b == nil {
+		return new(Packed)
+	}
+	(*Packed)(b).check(c)
+	return (*Packed)(b)
+}
+
+func (p *Packed) check(c *codec.Coder) {
 	c.Require(p.Kind() <= lock.Applied, "unknown kind of entry")
 	c.Require(be.Uint64(p[65:]) != isFloor, "a floor of 0")
 	version, floor := p.versionAndFloor()
