@@ -220,6 +220,7 @@ func (l *Ledger) pass(s *session, op *wire.Op, hashes []hashed) wire.Answer {
 			return refusal
 		}
 	}
+	l.reserveSteps(s, len(op.Claims), len(writes))
 	for i, wanted := range op.Claims {
 		r := l.table.need(wanted.Name, &hashes[i])
 		switch step := (wire.AloneStep{Kind: lock.Read, Mode: wanted.Mode, Op: op.Number, Claim: uint16(i)}); {
