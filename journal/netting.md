@@ -39,7 +39,10 @@ These are the ranges of six runs of five jobs each, on a quiet machine of 32 cor
 | `Apply` through an agent, one shard | 205 to 217 ms | 14 to 16 ms | 30 ms |
 | `Apply` through an agent, four shards | 357 to 583 ms | 12 to 15 ms | 67 ms |
 
-The first row misses the target at worst in every run. It is the first of each run, on a new cluster, and the cause has not been looked for.
+The first row misses the target at worst in every run. It is the first of each run, on a new cluster.
+
+**A third of that job's replay was the growth of lists,** each doubled from a batch's usual size, and the collection that this set off. The ledger now makes their room at once, when it has admitted a request of over 256 records.
+`BenchmarkNettingJob` went from 20 to 11 ms on a crowded machine, and from 42 to 29 for a job that makes its records. It allocates 1.3 MB in place of 9.
 
 Through an agent on the network, with every check, on four cores of a busy machine that the cluster shared:
 

@@ -78,7 +78,7 @@ var mutants = []mutant{
 	{"take an express step beside another ticket", "core/ledger/express.go", "h.sure && h.guess.queue != 0 || ", ""},
 	{"give a lone request no lease", "core/ledger/lone.go", "m.lone.Len() + m.firm.Len()", "m.firm.Len()"},
 	{"hide lone requests from an expiry or a checkpoint", "core/ledger/lone.go", "range m.lone.Sorted() {", "range m.lone.Sorted()[:0] {"},
-	{"save a lone commit that the rules refuse", "core/ledger/express.go", " || !l.mayCommitLone(s, op, l.recordsOf(first))", ""},
+	{"save a lone commit that the rules refuse", "core/ledger/express.go", " || !l.mayCommitLone(s, op, records)", ""},
 	{"expire on one notice", "core/ledger/session.go", "len(witnesses[silent]) < l.file.Shards[l.shard].Quorum()", "false"},
 	{"expire on one notice", "core/coordinator/term.go", "agree[silent] == c.shard.Quorum()", "true"},
 	{"expire on a void notice", "core/ledger/session.go", "s.stamp.Renewed == silent.Renewed && ", ""},
