@@ -70,7 +70,7 @@ That found [a bug in the calling of spares](spares-after-an-outage.md).
 The three quickest witnesses loaded for 5.1 to 7.4 s, and then replayed for 0.8 to 4.0. Twice the records would make that about 19 s, by arithmetic. But that burst was only half served, since the leader's host took 4 cores, so there was less to replay.
 The other two witnesses had fallen behind in the import, and were ready after 34 and 58 s.
 
-**A slow leader stays.** In that run a transfer took 64 at 120,000, while the standby's host took nothing. The witnesses replace a leader that is silent or holds writes back, but not one that is slow at everything.
+**A slow leader stays.** In that run a transfer took 64 at 120,000, while the standby's host took nothing. The witnesses replace a leader that is silent or holds writes back, but not one that is slow at everything. How much does it gain to stop such a leader by hand?
 
 ## Offers
 
@@ -92,3 +92,20 @@ The leader took in 25 MB a second at the peak and 61 to 77 in the burst, of whic
 ## A bad network at the peak
 
 The bug in the offers needed a load and real links together. What else does? One long run at 120,000 meets lost packets, jitter, a thin link and slow disks in turn.
+
+It had two loads, machines as they came, and 873de42e. Each condition lasted 12 s. The first part fell behind on its hottest record, so the rate is the second's, of 60,000.
+
+| | a batch's ms to its certificate | thousands served | cores taken from the leader |
+|---|---|---|---|
+| none, at the quietest | 8.7 | 60 | 1.2 |
+| two witnesses lose 2% of what they send | 13 | 60 | 2.6 |
+| the coordinators lose 1% | 13 | 60 | 2.0 |
+| **none** | **35** | 53 | **4.8** |
+| the loads lose 1% | 35 | 50 | 4.8 |
+| all have 3 ms of jitter, and 2% of packets out of order | 29 | 71, with the backlog | 3.6 |
+| the coordinators have 400 Mbit/s, where the leader would send 550 | 25 | 61 | 2.5 |
+| three witnesses' disks do 600 operations a second | 26 | 60 | 2.7 |
+| three witnesses have 100 Mbit/s | 20 | 60 | 1.5 |
+| the first load is cut off from the leader | 13 | 60, and 51 for that load | 2.9 |
+
+No call failed, no evidence was made, and the epoch never changed. The longest gap was 0.9 s, for the load that was cut off, and otherwise 117 ms. **Nothing that we did cost as much as the leader's own host,** while the standby's took under 0.7 cores throughout.
