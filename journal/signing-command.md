@@ -29,6 +29,8 @@ The owner's key enrols workers, so it can move all the money, and it was a file.
 `pkcs11-tool` 0.23 fails on a message of over 1,024 bytes, since it then signs in parts, which Ed25519 cannot. Only a certificate with over about 200 bytes of prefixes is that long. The error gives the length.
 No cloud service was tried.
 
-## What is left
+## Signing everything first
 
-A command saves as it signs. If the module refuses a later signature, no false file is left, but the rerun is rough: `init` and `restore` need another `--out`, and `members change` needs `--instead`. Signing everything first would mend both.
+Commands used to save as they signed. If the module refused a later signature, `init` and `restore` then needed another `--out`, and `members change` needed `--instead`.
+Each now signs all its certificates before it writes anything. `signer_refuses.txtar` refuses each signature of each in turn, and then runs the same command again.
+A cache of signatures with a rehearsal of the whole command would have been one mechanism for all. But each run makes a new cluster id, so the second would sign other bytes.

@@ -96,12 +96,11 @@ func (c *initCommand) Run() error {
 	if _, err := c.checkNonces(f); err != nil {
 		return err
 	}
-	for _, n := range f.Nodes() {
-		if err := checkOut(filepath.Join(c.Out, n.Name), n.Key); err != nil {
-			return err
-		}
+	write, err := c.issue(f, f.Nodes(), owner, c.Out)
+	if err != nil {
+		return err
 	}
-	if err := c.issue(f, owner, c.Out); err != nil {
+	if err := write(); err != nil {
 		return err
 	}
 	if err := profiles.Save(f, path); err != nil {

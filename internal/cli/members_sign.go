@@ -126,10 +126,9 @@ func (o OrderFlags) publish(order *change.Draft) error {
 	if err := refuseExisting(path); err != nil {
 		return err
 	}
-	for _, n := range joining {
-		if err := checkOut(filepath.Join(o.Out, n.Name), n.Key); err != nil {
-			return err
-		}
+	write, err := new(NonceFlag).issue(order.File, joining, order.Signer, o.Out)
+	if err != nil {
+		return err
 	}
 	if err := durable.MakeDir(o.Out); err != nil {
 		return err
@@ -137,10 +136,8 @@ func (o OrderFlags) publish(order *change.Draft) error {
 	if err := order.Keep(); err != nil {
 		return err
 	}
-	for _, n := range joining {
-		if err := profiles.Issue(order.File, filepath.Join(o.Out, n.Name), order.Signer, n.Key, order.ServerRole(n.Key)); err != nil {
-			return err
-		}
+	if err := write(); err != nil {
+		return err
 	}
 	if err := profiles.Save(order.File, path); err != nil {
 		return err

@@ -87,18 +87,28 @@ func (c *NonceFlag) checkNonces(f *cluster.File, earlier ...*cluster.File) (refi
 	return refilling, nil
 }
 
-// issue writes each node's files under out: the cluster file, its certificate, and the permit for its nonce.
-func (c *NonceFlag) issue(f *cluster.File, owner sig.Signer, out string) error {
-	for _, n := range f.Nodes() {
+// issue signs the files of some nodes, and returns what writes them under out: the cluster file, each one's certificate, and the permit for its nonce.
+func (c *NonceFlag) issue(f *cluster.File, nodes []cluster.Node, owner sig.Signer, out string) (write func() error, _ error) {
+	var writes []func() error
+	for _, n := range nodes {
 		dir := filepath.Join(out, n.Name)
-		if err := profiles.Issue(f, dir, owner, n.Key, f.ServerRole(n.Key)); err != nil {
-			return err
+		if err := checkOut(dir, n.Key); err != nil {
+			return nil, err
 		}
+		signed, err := profiles.Sign(f, owner, n.Key, f.ServerRole(n.Key), "", cluster.Rights{})
+		if err != nil {
+			return nil, err
+		}
+		writes = append(writes, func() error { return signed.Save(dir) })
 		if i := slices.IndexFunc(c.Nonce, func(s siteNonce) bool { return s.witness == n.Name }); i >= 0 {
-			if err := nonce.SavePermit(dir, f.Permit(owner, n.Key, c.Nonce[i].nonce)); err != nil {
-				return err
-			}
+			permit := f.Permit(owner, n.Key, c.Nonce[i].nonce)
+			writes = append(writes, func() error { return nonce.SavePermit(dir, permit) })
 		}
 	}
-	return nil
+	return func() (err error) {
+		for i := 0; err == nil && i < len(writes); i++ {
+			err = writes[i]()
+		}
+		return err
+	}, nil
 }

@@ -44,15 +44,14 @@ func (c *restoreCommand) hosts(b *backup.Backup, known *basis) error {
 	if err != nil {
 		return err
 	}
-	for _, n := range f.Nodes() {
-		if err := checkOut(filepath.Join(c.Out, n.Name), n.Key); err != nil {
-			return err
-		}
-	}
-	if err := durable.MakeDir(c.Out); err != nil {
+	write, err := c.issue(f, f.Nodes(), owner, c.Out)
+	if err != nil {
 		return err
 	}
-	if err := ownerdir.KeepOrders(c.Owner, f, owner, revoked); err != nil {
+	if err := ownerdir.KeepOrders(c.Owner, f, owner, revoked); err != nil { // the last to sign, and each order is true by itself
+		return err
+	}
+	if err := durable.MakeDir(c.Out); err != nil {
 		return err
 	}
 	if err := keepers.CarryEnrolments(c.Owner, f); err != nil {
@@ -64,7 +63,7 @@ func (c *restoreCommand) hosts(b *backup.Backup, known *basis) error {
 	if err := known.Remember("cluster", f); err != nil {
 		return err
 	}
-	if err := c.issue(f, owner, c.Out); err != nil {
+	if err := write(); err != nil {
 		return err
 	}
 	for _, n := range f.Nodes() {

@@ -102,6 +102,31 @@ func Issue(f *cluster.File, dir string, owner sig.Signer, key sig.PublicKey, rol
 
 // IssueNamed is Issue that also gives a client a name and limits.
 func IssueNamed(f *cluster.File, dir string, owner sig.Signer, key sig.PublicKey, role cluster.Role, name string, rights cluster.Rights) error {
+	signed, err := Sign(f, owner, key, role, name, rights)
+	if err != nil {
+		return err
+	}
+	return signed.Save(dir)
+}
+
+// Signed is the public part of a profile, which has yet to be written. A command that makes several signs
+// them all first, since the owner's signing command may refuse any.
+type Signed struct {
+	file *cluster.File
+	role cluster.Role
+	der  []byte
+}
+
+// Sign is the first half of IssueNamed.
+func Sign(f *cluster.File, owner sig.Signer, key sig.PublicKey, role cluster.Role, name string, rights cluster.Rights) (Signed, error) {
+	if err := mayIssue(f, owner, key, role, name, rights); err != nil {
+		return Signed{}, err
+	}
+	der, err := cluster.Certify(owner, f.EnrolWithin(owner, key, role, rights), f.Name(owner, key, name))
+	return Signed{f, role, der}, err
+}
+
+func mayIssue(f *cluster.File, owner sig.Signer, key sig.PublicKey, role cluster.Role, name string, rights cluster.Rights) error {
 	if err := rights.Suit(role); err != nil {
 		return err
 	}
@@ -119,20 +144,22 @@ func IssueNamed(f *cluster.File, dir string, owner sig.Signer, key sig.PublicKey
 	case listed == 0 && !role.IsClient():
 		return fmt.Errorf("the cluster file lists no %s with the key %s", role, key)
 	}
-	der, err := cluster.Certify(owner, f.EnrolWithin(owner, key, role, rights), f.Name(owner, key, name))
-	if err != nil {
-		return err
-	}
+	return nil
+}
+
+// Save is the second half.
+func (s Signed) Save(dir string) error {
+	f := s.file
 	if err := durable.MakeDir(dir); err != nil {
 		return err
 	}
 	// A client that is renewed in place may have learned a later file than the owner has recorded.
-	if own, err := Load(filepath.Join(dir, cluster.FileName)); err != nil || !role.IsClient() || !own.Includes(f) {
+	if own, err := Load(filepath.Join(dir, cluster.FileName)); err != nil || !s.role.IsClient() || !own.Includes(f) {
 		if err := Save(f, filepath.Join(dir, cluster.FileName)); err != nil {
 			return err
 		}
 	}
-	text := pem.EncodeToMemory(&pem.Block{Type: certificateBlock, Bytes: der})
+	text := pem.EncodeToMemory(&pem.Block{Type: certificateBlock, Bytes: s.der})
 	return durable.WriteFile(filepath.Join(dir, cluster.CertificateName), text, 0o644)
 }
 
