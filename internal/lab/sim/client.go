@@ -65,6 +65,7 @@ type Call struct {
 	Request              session.Request
 	Granted, Lost, Ended bool
 	Err                  error
+	Sight                wire.Sight // of a Peek
 	// Changed, if set, is called in the session's turn after each of those changes.
 	Changed func()
 
@@ -156,8 +157,9 @@ func (c *Call) AwaitEnd(limit time.Duration) bool {
 
 type watcher struct{ call *Call }
 
-func (w watcher) Granted() { w.call.set("Granted", &w.call.Granted) }
-func (w watcher) Lost()    { w.call.set("Lost", &w.call.Lost) }
+func (w watcher) Granted()                           { w.call.set("Granted", &w.call.Granted) }
+func (w watcher) Lost()                              { w.call.set("Lost", &w.call.Lost) }
+func (w watcher) Saw(s wire.Sight, _ session.Source) { w.call.Sight = s }
 func (w watcher) Ended(err error) {
 	w.call.Err = err
 	w.call.set("Ended", &w.call.Ended)

@@ -36,6 +36,13 @@ func (c *Client) Apply(changes ...Change) *Call {
 	return c.submit(c.w.File.ShardOf([]byte(changes[0].Name)), c.newApply(changes))
 }
 
+// ApplyInTurn is Apply for a job of a batch.
+func (c *Client) ApplyInTurn(turn wire.Turn, changes ...Change) *Call {
+	r := c.newApply(changes)
+	r.Job.Plan.Turn = turn
+	return c.Ask(r)
+}
+
 func (c *Client) newApply(changes []Change) session.Request {
 	op, job := session.Op{Verb: wire.Apply}, new(session.Job)
 	for _, k := range changes {

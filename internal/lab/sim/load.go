@@ -91,6 +91,9 @@ func (r *run) addClient() {
 	for i := 0; r.posts() && i <= workers; i++ {
 		r.workPosts(c)
 	}
+	if r.Seed%(2*LineSeeds) >= LineSeeds {
+		r.workInLines(c)
+	}
 	for i := 0; r.commitsEarly() && i <= workers; i++ {
 		r.workEarly(c)
 	}

@@ -130,6 +130,9 @@ func (r *run) applied(j *job, ids int, counted string) {
 		j.Answer = history.StillUnmet
 	case ids > 0 && errors.Is(j.Err, session.ErrAlreadyCommitted):
 		j.Answer = history.AlreadyCommitted
+	case j.Follows != 0 && errors.Is(j.Err, session.ErrBusy):
+		j.Answer = history.Busy
+		r.counts["out of turn"]++
 	case j.Err != nil:
 	case verdict == rules.Done:
 		r.found(j, ids)
@@ -170,7 +173,7 @@ func (r *run) inOneRound(call *Call, locks []history.Lock, then func()) *job {
 func (r *run) endedInOneRound(j *job) {
 	// Minutes can pass while an Apply waits, and then it is refused.
 	late := j.Request.Job != nil && errors.Is(j.Err, session.ErrUnavailable)
-	told := j.Answer == history.AlreadyCommitted || j.Answer == history.StillUnmet // the history checks those
+	told := j.Answer == history.AlreadyCommitted || j.Answer == history.StillUnmet || j.Answer == history.Busy // the history checks those
 	if j.Err != nil && !late && !told && !errors.Is(j.Err, context.Canceled) && !r.truthful(j, j.Request.Job != nil) {
 		r.Failf("%v ended with %v", &j.Job, j.Err)
 	}

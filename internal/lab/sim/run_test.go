@@ -20,7 +20,7 @@ var (
 	seed  = flag.Uint64("seed", 0, "run only this seed, and print its log")
 	trace = flag.Bool("trace", false, "with -seed, print every message too")
 	first = flag.Uint64("first", 1, "the first seed to run. Add 500000000 for busy clients, 1000000000 for requests across shards, as much again for posts among them, "+
-		"250000000 for very low limits, 125000000 for shards that fill and empty, 3906250 for confined and expiring keys, 7812500 for early commits, 15625000 for a reader of the change feed, 62500000 for changes of the cluster file, and 31250000 for gateways")
+		"250000000 for very low limits, 125000000 for shards that fill and empty, 1953125 for peeks and batches, 3906250 for confined and expiring keys, 7812500 for early commits, 15625000 for a reader of the change feed, 62500000 for changes of the cluster file, and 31250000 for gateways")
 	seeds    = flag.Uint64("seeds", 0, "how many seeds to run")
 	perCore  = flag.Uint64("per-core", 2, "how many seeds to run for each core, without -seeds")
 	limit    = flag.Duration("for", time.Hour, "start no seed after this long")
@@ -106,6 +106,9 @@ func TestRandomRuns(t *testing.T) {
 	}
 	if *first%sim.FullSeeds >= sim.ChangeSeeds {
 		reached(100, "changes", "newcomers that were known", "removed sites revived", "runs with a stop that had no leader")
+	}
+	if *first%sim.RightsSeeds >= sim.LineSeeds {
+		reached(20, "peeks", "job in turn: committed", "out of turn")
 	}
 	if *first%sim.EarlySeeds >= sim.RightsSeeds {
 		reached(20, "renewals", "tenant: committed", "tenant: expired", "tenant: forbidden", "answers with own names")

@@ -24,6 +24,7 @@ const (
 	Repeated     Rule = "P6 job not once only"
 	Unbalanced   Rule = "P6 money not conserved"
 	WrongFloor   Rule = "P6 floor misjudged"
+	OutOfTurn    Rule = "P6 job of a batch out of turn"
 	Framed       Rule = "P7 honest coordinator convicted"
 	Unverifiable Rule = "record could not be checked"
 )
@@ -72,6 +73,7 @@ func Check(h *History) Verdict {
 	wg.Wait()
 	c.checkTransfers(h.Jobs)
 	c.checkOnce(h.Jobs)
+	c.checkBatches(h.Jobs)
 	c.checkOutages(h)
 	for _, conviction := range h.Convictions {
 		c.fail(Framed, nil, "%s", conviction)

@@ -57,6 +57,9 @@ type Job struct {
 	// OneRound marks a Get or an Apply. It is never Held, and an Apply's Ending and Ended are its Sent and Answered.
 	OneRound bool
 	AllSums  bool // it reads every sum
+	Peeks    bool // it is of one round, and may pass any holder
+	// Follows is the ID of the job before it in a batch, or 0.
+	Follows uint64
 }
 
 // Lock is one record of a job. The fields after Exclusive count once granted.

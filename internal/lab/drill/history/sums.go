@@ -166,7 +166,7 @@ func (c *checker) checkFences(byToken []grant) {
 
 // checkPassing looks for a call of one round that began and ended while a conflicting lock was held.
 func (c *checker) checkPassing(grants []grant) {
-	bySent := slices.DeleteFunc(slices.Clone(grants), func(g grant) bool { return !g.valid() && (!g.OneRound || !g.read()) })
+	bySent := slices.DeleteFunc(slices.Clone(grants), func(g grant) bool { return !g.valid() && (!g.OneRound || !g.read() || g.Peeks) })
 	since := func(g grant) Time {
 		if g.OneRound {
 			return g.Sent

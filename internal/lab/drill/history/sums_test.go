@@ -54,18 +54,21 @@ func TestEachCheckOfOneRoundCanFail(t *testing.T) {
 			b.apply(-Floor - 18)
 			b.get().AllSums = true
 		}, nil},
-		"wrong sum":       {func(b *bank) { b.apply(5); b.get(); b.apply(5).Locks[1].Read.Balance++ }, []Rule{FalseValue, Phantom}},
-		"ignored floor":   {func(b *bank) { b.apply(1 - Floor) }, []Rule{WrongFloor}},
-		"false refusal":   {func(b *bank) { b.answer(Unmet, -Floor, 0) }, []Rule{WrongFloor}},
-		"write lost":      {func(b *bank) { b.sums(5, Committed, false); b.apply(5) }, []Rule{LostWrite, StaleRead}},
-		"failure saved":   {func(b *bank) { b.sums(5, CommitFailed, true) }, []Rule{Phantom}},
-		"other amount":    {func(b *bank) { b.sums(5, CommitUnknown, true).Locks[0].Amount = -6 }, []Rule{Phantom}},
-		"saved twice":     {func(b *bank) { b.apply(5).Once = 1; b.apply(5).Once = 1 }, []Rule{Repeated}},
-		"twice, in doubt": {func(b *bank) { b.sums(5, CommitUnknown, true).Once = 1; b.apply(5).Once = 1 }, []Rule{Phantom}},
-		"said, not saved": {func(b *bank) { b.sums(5, CommitUnknown, false).Once = 1; b.answer(AlreadyCommitted, 5, 1) }, []Rule{LostWrite}},
-		"said, not sent":  {func(b *bank) { b.answer(AlreadyCommitted, 5, 1) }, []Rule{Repeated}},
-		"never refused":   {func(b *bank) { b.answer(StillUnmet, 5, 1) }, []Rule{Repeated}},
-		"refusal undone":  {func(b *bank) { b.answer(StillUnmet, 5, 1); b.apply(5).Once = 1 }, []Rule{Repeated}},
+		"a batch in order":     {func(b *bank) { first := b.apply(5).ID; b.apply(5).Follows = first }, nil},
+		"a batch out of order": {func(b *bank) { first := b.apply(5); first.Follows = first.ID + 1; b.apply(5) }, []Rule{OutOfTurn}},
+		"past a skipped job":   {func(b *bank) { b.answer(Cancelled, 5, 1); next := b.apply(5); next.Follows = next.ID - 1 }, []Rule{OutOfTurn}},
+		"wrong sum":            {func(b *bank) { b.apply(5); b.get(); b.apply(5).Locks[1].Read.Balance++ }, []Rule{FalseValue, Phantom}},
+		"ignored floor":        {func(b *bank) { b.apply(1 - Floor) }, []Rule{WrongFloor}},
+		"false refusal":        {func(b *bank) { b.answer(Unmet, -Floor, 0) }, []Rule{WrongFloor}},
+		"write lost":           {func(b *bank) { b.sums(5, Committed, false); b.apply(5) }, []Rule{LostWrite, StaleRead}},
+		"failure saved":        {func(b *bank) { b.sums(5, CommitFailed, true) }, []Rule{Phantom}},
+		"other amount":         {func(b *bank) { b.sums(5, CommitUnknown, true).Locks[0].Amount = -6 }, []Rule{Phantom}},
+		"saved twice":          {func(b *bank) { b.apply(5).Once = 1; b.apply(5).Once = 1 }, []Rule{Repeated}},
+		"twice, in doubt":      {func(b *bank) { b.sums(5, CommitUnknown, true).Once = 1; b.apply(5).Once = 1 }, []Rule{Phantom}},
+		"said, not saved":      {func(b *bank) { b.sums(5, CommitUnknown, false).Once = 1; b.answer(AlreadyCommitted, 5, 1) }, []Rule{LostWrite}},
+		"said, not sent":       {func(b *bank) { b.answer(AlreadyCommitted, 5, 1) }, []Rule{Repeated}},
+		"never refused":        {func(b *bank) { b.answer(StillUnmet, 5, 1) }, []Rule{Repeated}},
+		"refusal undone":       {func(b *bank) { b.answer(StillUnmet, 5, 1); b.apply(5).Once = 1 }, []Rule{Repeated}},
 		"stale read": {func(b *bank) {
 			b.apply(5)
 			l := &b.get().Locks[0]

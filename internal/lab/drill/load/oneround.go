@@ -44,6 +44,10 @@ func (w *worker) oneRoundJob() int {
 		return w.apply(p)
 	case n < 60:
 		return w.closeAccount()
+	case n < 68:
+		return w.peek([]func() uint32{w.slow, w.hot, w.sum}[n%3]())
+	case n < 71:
+		return w.batch()
 	default:
 		return w.apply(w.transfer())
 	}
@@ -62,8 +66,17 @@ func (w *worker) transfer() plan {
 }
 
 func (w *worker) get(locks []history.Lock) *history.Job {
+	return w.read(locks, func(names []string) (*lockledger.Result, error) { return w.clients[w.client].Read(w.calls, names...) })
+}
+
+func (w *worker) peek(record uint32) int {
+	w.read(shared(record), func(names []string) (*lockledger.Result, error) { return w.clients[w.client].Peek(w.calls, names[0]) }).Peeks = true
+	return 1
+}
+
+func (w *worker) read(locks []history.Lock, call func(names []string) (*lockledger.Result, error)) *history.Job {
 	job, names := w.enter(int32(w.client), plan{locks: locks}), w.names(locks)
-	result, err := w.clients[w.client].Read(w.calls, names...)
+	result, err := call(names)
 	job.OneRound, job.Answered = true, w.Now()
 	if err != nil {
 		w.count(err)
@@ -85,7 +98,31 @@ func (w *worker) names(locks []history.Lock) (names []string) {
 }
 
 func (w *worker) apply(p plan) int {
-	var steps []lockledger.Step
+	w.call(p, func(*history.Job) []lockledger.Step { return w.stepsOf(p) })
+	return len(p.locks)
+}
+
+// batch is a few transfers in order. All pay the fee account, whose versions show that order.
+func (w *worker) batch() (grants int) {
+	first := len(w.jobs)
+	var plans []plan
+	var jobs [][]lockledger.Step
+	for i := range 2 + w.rng.IntN(6) {
+		p := w.transfer()
+		p.once, p.cancelAfter = w.rng.Uint64()|1, 0
+		if job := w.enter(int32(w.client), p); i > 0 {
+			job.Follows = w.jobs[first+i-1].ID
+		}
+		plans, jobs, grants = append(plans, p), append(jobs, w.stepsOf(p)), grants+len(p.locks)
+	}
+	outcomes, _ := w.clients[w.client].Batch(w.calls, jobs) // its error is one of theirs
+	for i, o := range outcomes {
+		w.noteApply(w.calls, &w.jobs[first+i], plans[i], o.Result, o.Err)
+	}
+	return grants
+}
+
+func (w *worker) stepsOf(p plan) (steps []lockledger.Step) {
 	for i, name := range w.names(p.locks) {
 		add := lockledger.Add(name, history.SumOf(p.locks[i].Amount, 1))
 		if p.locks[i].Floored {
@@ -96,8 +133,7 @@ func (w *worker) apply(p plan) int {
 	if p.once != 0 {
 		steps = append(steps, onceID(w.config.Prefix, p.once))
 	}
-	w.call(p, func(*history.Job) []lockledger.Step { return steps })
-	return len(p.locks)
+	return steps
 }
 
 // swap is a transfer that reads first, and writes only if nobody else has meanwhile.
@@ -124,6 +160,10 @@ func (w *worker) call(p plan, steps func(*history.Job) []lockledger.Step) {
 	defer cancel()
 	job := w.enter(int32(w.client), p)
 	result, err := w.clients[w.client].Apply(ctx, steps(job)...)
+	w.noteApply(ctx, job, p, result, err)
+}
+
+func (w *worker) noteApply(ctx context.Context, job *history.Job, p plan, result *lockledger.Result, err error) {
 	job.Answered = w.Now()
 	job.OneRound, job.Ending, job.Ended, job.End = true, job.Sent, job.Answered, history.CommitFailed
 	for i := range job.Locks {
@@ -151,7 +191,7 @@ func (w *worker) call(p plan, steps func(*history.Job) []lockledger.Step) {
 		job.Answer = history.StillUnmet
 	case p.once != 0 && errors.Is(err, lockledger.ErrAlreadyCommitted):
 		job.Answer = history.AlreadyCommitted
-	case p.cancelAfter > 0 && ctx.Err() != nil:
+	case p.cancelAfter > 0 && ctx.Err() != nil, errors.Is(err, lockledger.ErrSkipped):
 		job.Answer = history.Cancelled
 	default:
 		noteDue(job, p.cancelAfter, err)
