@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core/session"
@@ -48,6 +49,9 @@ func (g *Grant) peek(ctx context.Context) error {
 		return err
 	}
 	shard, peek := c.member.File.ShardOf(name), wire.Op{Verb: wire.Peek, Name: name}
+	if wire.TrialOperation.In(c.member.In(shard).File.MaxRules()) {
+		peek.Deadline = math.MaxInt64
+	}
 	first, err := c.ask(ctx, shard, peek)
 	if err != nil {
 		return err

@@ -91,7 +91,7 @@ func (r *run) addClient() {
 	for i := 0; r.posts() && i <= workers; i++ {
 		r.workPosts(c)
 	}
-	if r.Seed%(2*LineSeeds) >= LineSeeds {
+	if r.hasLines() {
 		r.workInLines(c)
 	}
 	for i := 0; r.commitsEarly() && i <= workers; i++ {
@@ -315,6 +315,7 @@ func (r *run) ended(j *job) {
 	if !r.truthful(j, committing) {
 		r.Failf("%v ended with %v", &j.Job, j.Err)
 	}
+	r.peekAfter(j)
 	j.then()
 }
 

@@ -13,12 +13,14 @@ import (
 // LineSeeds can be added to the first seed of any kind of run. Each client then also peeks, and sends jobs in order.
 const LineSeeds = RightsSeeds / 2
 
+func (r *run) hasLines() bool { return r.Seed%(2*LineSeeds) >= LineSeeds }
+
 func (r *run) workInLines(c *Client) {
 	r.next(c, func() {
 		if again := func() { r.workInLines(c) }; r.oneIn(3) {
 			r.sendLine(c, again)
 		} else {
-			r.peek(c, again)
+			r.peek(c, r.someSums(1, false)[0], again)
 		}
 	})
 }
@@ -47,9 +49,18 @@ func (r *run) sendLine(c *Client, then func()) {
 	}
 }
 
+// peekAfter looks at once at what a job across shards has committed, while its pins may still lack their writes.
+func (r *run) peekAfter(j *job) {
+	for _, l := range j.Locks {
+		if r.hasLines() && l.Sum && j.span != nil && j.End == history.Committed && !r.load.stopped {
+			r.After(time.Microsecond, func() { r.peek(pick(r, r.load.clients...), l, func() {}) })
+		}
+	}
+}
+
 // peek believes a sight that names a pin only if the pin's home is still open afterwards.
-func (r *run) peek(c *Client, then func()) {
-	locks := readOnly(r.someSums(1, false))
+func (r *run) peek(c *Client, sum history.Lock, then func()) {
+	locks := []history.Lock{{Record: sum.Record, Sum: true}}
 	name := []byte(recordName(locks[0].Record))
 	j := r.enter(c.Submit(r.File.ShardOf(name), wire.Op{Verb: wire.Peek, Name: name}), locks, then)
 	j.OneRound, j.Peeks, j.Ending = true, true, r.now

@@ -13,6 +13,7 @@ type Trial string
 const (
 	TrialBatch      Trial = "batch"      // each batch's tree has one more leaf
 	TrialMessage    Trial = "message"    // witnesses send a Tried to the coordinators
+	TrialOperation  Trial = "operation"  // clients give a peek a deadline
 	TrialCheckpoint Trial = "checkpoint" // a checkpoint has one more item
 )
 
@@ -23,6 +24,9 @@ var ungated string
 func (t Trial) In(rules uint16) bool {
 	return build.Ahead > 0 && (rules == Rules || string(t) == ungated)
 }
+
+// takesTrial reports whether the verb has the form of TrialOperation. The rules always check that, so only a client can be careless.
+func (v Verb) takesTrial() bool { return build.Ahead > 0 && v == Peek }
 
 // Tried is a message that no release can read.
 type Tried struct{}
