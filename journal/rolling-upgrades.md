@@ -25,7 +25,7 @@ A worker behind an agent checks proofs, so it must know the rules too. Its `Hell
 The drill is run by the old release, which cannot follow the cluster past the rise. So the new build runs a load of its own as a child, and the drill raises the rules by the new build's commands, as an operator would.
 Both loads have direct clients, and clients behind gateways and agents. Their records are checked apart, so no record is shared between an old and a new client.
 
-A build with the tag `next` has three trial changes. The linker can let any one ignore the file:
+A build with the tag `next` has four trial changes. The linker can let any one ignore the file:
 
 | trial | ungated, the drill fails because |
 |---|---|
@@ -34,7 +34,8 @@ A build with the tag `next` has three trial changes. The linker can let any one 
 | A new item in checkpoints | a node that goes back cannot start |
 
 The last was caught by luck at first: a node writes a checkpoint only after enough log. The drill now writes 40 MiB to each shard before it changes direction.
-There is no trial of a client's verb or answer. Clients already go by the rules of the last header, but nothing tests that a later change does.
+A fourth trial has clients give a peek a deadline, which only the later rules take. Ungated, 56 calls failed as invalid, and others in their frames were never answered.
+The drill sees that only at its end, since the next build's clients report then. There is no trial of a new answer.
 
 ## What the drill found
 

@@ -10,7 +10,7 @@ from typing import Any, Generic, TypeVar
 from .attempts import Attempts
 from .batch import Job, Outcome, run_batch, values_in
 from .books import Booked, booked_of
-from .changes import Commit, Write, commits_in, write_of
+from .changes import Commit, Write, commits_in, value_of, write_of
 from .clock import Deadline, Instant
 from .errors import AgentError, is_about_another_id, is_interruption
 from .grant import Held
@@ -95,6 +95,13 @@ class Calls(abc.ABC, Generic[G]):
 
     async def _next_value(self, name: str, last: Write | None) -> Write:
         request = {"name": name, "text": True} | ({"after": str(last.version)} if last else {})
+        while self._route.wants_proofs:  # so the agent only says when to look
+            if last:
+                await self._call("WatchRecord", request, None)
+            record = (await self._call("Get", {"names": [name], "text": True, "peek": True}, None))["records"][name]
+            version = int(record["version"]) if int(record["version"]) < 2**62 else 0
+            if not last or version != last.version:
+                return Write(name, last.new if last else None, value_of(record), version)
         while "write" not in (reply := await self._call("WatchRecord", request, None)):
             pass
         return write_of(reply["write"])._replace(old=last.new if last else None)
@@ -103,11 +110,12 @@ class Calls(abc.ABC, Generic[G]):
         self, name: str, start: Issued | None, end: Issued | None, after: str, timeout: float | None
     ) -> tuple[list[Booked], str]:
         period = {key: time for key, time in (("from_time", start), ("to_time", end)) if time is not None}
-        page = await self._call("Statement", {"name": name, "after": after, "text": True, **period}, timeout)
+        request = {"name": name, "after": after, "text": True, "proof": self._route.wants_proofs, **period}
+        page = await self._call("Statement", request, timeout)
         return [booked_of(line) for line in page["lines"]], page["next"]
 
     async def _job(self, once: str, timeout: float | None) -> Booked:
-        reply = await self._call("Job", {"once": once, "text": True}, timeout)
+        reply = await self._call("Job", {"once": once, "text": True, "proof": self._route.wants_proofs}, timeout)
         return booked_of(reply["job"], reply["earlier"])
 
     async def _cursor(self, timeout: float | None) -> str:

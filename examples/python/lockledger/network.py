@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import functools
+import json
 import logging
 import os
 import re
@@ -12,7 +13,7 @@ import struct
 from base64 import b64encode
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 from cryptography import x509
 
@@ -26,10 +27,13 @@ from .checks.trust import Behind
 from .errors import AgentError
 from .exchange import Exchange
 from .fields import EXCLUSIVE, invalid
+from .past import check_reply
 from .profile import Credential, Profile
 from .route import Address, Route, dial
 from .stream import Call, Elsewhere, Hold, Stream
 from .wire import Request
+
+T = TypeVar("T")
 
 _ERRORS = {
     2: ("failed_precondition", "a record is busy", "busy"),
@@ -66,7 +70,7 @@ _log = logging.getLogger("lockledger")
 class Network(Route):
     """Reaches any of several agents with TLS."""
 
-    can_move = True
+    can_move = wants_proofs = True
     known_rules = KNOWN_RULES
 
     def __init__(self, agents: tuple[str, ...], profile: str) -> None:
@@ -97,11 +101,23 @@ class Network(Route):
         return self.profile.certificate_age()
 
     def exchange(self, request: Request, hold: Hold | None) -> Exchange:
+        if request.method in ("Statement", "Job") and json.loads(request.asked).get("proof"):
+            return _Recalling(self)
+        if request.method == "WatchRecord":
+            return _Hinting()
         if request.kind == wire.OTHER:
             raise AgentError("unimplemented", f"{request.method} has no proof, so it needs an agent on this machine")
         if request.kind in (wire.RELEASE, wire.RENEW, wire.STAMP):
             return super().exchange(request, hold)
         return _Proving(self, request, hold)
+
+    async def checked(self, stream: Stream, check: Callable[[], T]) -> T:
+        """Runs a check, and follows the hand-overs that it needs."""
+        while True:
+            try:
+                return check()
+            except Behind as behind:
+                await self.follow(stream, behind.shard)
 
     async def follow(self, stream: Stream, shard: int) -> None:
         """Takes one step towards a later cluster file in a shard."""
@@ -121,6 +137,31 @@ class Network(Route):
             self.profile.follow(shard, body)
         except Behind as behind:
             await self.follow(stream, behind.shard)
+
+
+class _Hinting(Exchange):
+    """A wait for a new value, of which only the end is believed."""
+
+    async def outcome(self, stream: Stream, call: Call, kind: int, body: bytes) -> Any:
+        await super().outcome(stream, call, kind, body)
+        return {}
+
+
+class _Recalling(Exchange):
+    """One try of a question about the past."""
+
+    def __init__(self, network: Network) -> None:
+        self._network = network
+
+    async def outcome(self, stream: Stream, call: Call, kind: int, body: bytes) -> Any:
+        reply, trust = await super().outcome(stream, call, kind, body), self._network.profile.trust
+        method, asked = call.request.method, json.loads(call.request.asked)
+        try:
+            await self._network.checked(stream, lambda: check_reply(trust, method, asked, reply))
+        except (Refusal, ValueError, LookupError, TypeError, AttributeError) as refusal:
+            stream.retired, why = True, f"the agent at {stream.address} has given no true answer: {refusal}"
+            raise Elsewhere(AgentError("unavailable", why)) from refusal
+        return reply
 
 
 class _Proving(Exchange):
@@ -153,7 +194,7 @@ class _Proving(Exchange):
         try:
             start = 4 if request.kind == wire.ACQUIRE else 0  # after validMs
             said, proof = wire.failure(body) if kind == wire.FAILED else (None, body[start:])
-            answer = await self._shown(stream, proof)
+            answer = await self._network.checked(stream, lambda: self._check(proof))
         except (Refusal, ValueError, IndexError, struct.error) as refusal:
             unjudged = isinstance(refusal, Refusal) and refusal.failure in ("file", "later")
             raise self._leave(stream, call, str(refusal), None if unjudged else body) from refusal
@@ -187,13 +228,6 @@ class _Proving(Exchange):
             left = checked.left()
             reply["records"] = request.records([left[name] for _, name in request.locks])
         return reply
-
-    async def _shown(self, stream: Stream, proof: bytes) -> int:
-        while True:
-            try:
-                return self._check(proof)
-            except Behind as behind:
-                await self._network.follow(stream, behind.shard)
 
     def _leave(self, stream: Stream, call: Call, why: str, lie: bytes | None) -> Exception:
         """Sends later calls to another agent, and keeps the evidence of a lie."""

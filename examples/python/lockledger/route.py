@@ -21,6 +21,7 @@ class Route:
     """The way to the agent on this machine, which is believed."""
 
     can_move = False
+    wants_proofs = False
     known_rules = 0  # the latest by which it checks proofs
 
     def __init__(self, at: Address, token: str) -> None:

@@ -41,7 +41,7 @@ Row = tuple[int, int, bytes | None]
 class Request:
     """A call, checked and encoded. It shares nothing with its caller's arguments."""
 
-    __slots__ = "method", "kind", "writes", "fields", "grant", "locks", "turn", "_bits", "_options", "_body"
+    __slots__ = "method", "kind", "writes", "fields", "grant", "locks", "turn", "asked", "_bits", "_options", "_body"
 
     def __init__(self, method: str, body: object) -> None:
         self.method, self.kind = method, _KINDS.get(method, OTHER)
@@ -50,6 +50,7 @@ class Request:
         self.grant: bytes | None = None
         self.locks: list[tuple[int, bytes]] = []  # the records that its answer has
         self._bits, self._options, self._body = 0, b"", b""
+        self.asked = ""  # the body of a call that goes as JSON
         self.turn = b""  # that of a job in a batch
         if self.kind == ACQUIRE:
             self.locks = [(SHARED, name) for name in fields.get("shared", ())]
@@ -69,7 +70,8 @@ class Request:
             self.locks = [(EXCLUSIVE, change.name) for change in fields.get("changes", ())]
             self._body = _list([_change(change) for change in fields.get("changes", ())])
         elif self.kind == OTHER:
-            self._body = _text(method.encode()) + json.dumps(body, default=as_json).encode()
+            self.asked = json.dumps(body, default=as_json)
+            self._body = _text(method.encode()) + self.asked.encode()
         self._add_options(fields)
         if len(self._options) + len(self._body) > _MAX_BODY:
             raise AgentError("resource_exhausted", "a call may have at most 8 MiB")

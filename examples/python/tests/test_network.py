@@ -1,6 +1,7 @@
 """Agents on the network, whose answers are checked."""
 
 import asyncio
+import json
 import os
 import random
 import shutil
@@ -78,8 +79,8 @@ class NetworkTest(AgentTest):
         patch.start()
         self.addCleanup(patch.stop)
 
-    def serve(self, profile: str = "") -> tuple[Program, str]:
-        server = Program("agent", "--profile", profile or enrolled(CLUSTER), "--serve", "127.0.0.1:0")
+    def serve(self, profile: str = "", *flags: str) -> tuple[Program, str]:
+        server = Program("agent", "--profile", profile or enrolled(CLUSTER), "--serve", "127.0.0.1:0", *flags)
         self.addCleanup(server.stop, signal.SIGKILL)
         return server, server.ready.split()[-1]
 
@@ -349,6 +350,35 @@ class NetworkTest(AgentTest):
             saved.write_bytes(true[:at] + bytes([true[at] ^ 1]) + true[at:][1:])
             leaders_signature = range(152, 216)
             self.assertEqual(Profile(Path(asleep)).trust.files[0].set, 3 if at in leaders_signature else 0, at)
+
+    def test_the_past_and_a_watch_are_checked(self) -> None:
+        flags = "--dir", tempfile.mkdtemp(dir=scratch.name), "--book", "--listen", "127.0.0.1:0"
+        keeper = Program("archive", "--profile", f"{CLUSTER}/reader", *flags)
+        self.addCleanup(keeper.stop)
+        remote = self.through(self.serve("", "--books", keeper.ready.split()[-1])[1])
+        values = remote.watch("past/a")
+        self.assertEqual(next(values), ("past/a", None, None, 0))
+        remote.apply([{"name": "past/a", "add": 7}], once="past-1")
+        self.assertEqual(next(values).new, "7")
+        remote.apply([{"name": f"past/{name}", "add": 1} for name in "abc"], once="past-2")
+        self.assertEqual([write.new for write in remote.job("past-2").writes], ["8", "1", "1"])
+        long = [str(n) * 60_000 for n in range(10)]  # which take several pages
+        for text in long:
+            put("past/a", text)
+        self.assertEqual([line.writes[0].new for line in remote.statement("past/a")], ["7", "8", *long])
+
+        asked = {"name": "past/a", "text": True, "proof": True}
+        page = remote.call("Statement", asked)
+        short = json.dumps(page | {"lines": page["lines"][:1] + page["lines"][2:]})
+        for lie in short, json.dumps(page).replace('"text": "8"', '"text": "9"'):
+            liar = self.liar(
+                lambda kind, body: body.partition(b"\0\x09Statement")[0] + b"\0\4List{}"
+                if kind == wire.OTHER
+                else body,
+                lambda kind, body: lie.encode() if kind == wire.OTHER else body,
+            )
+            with self.assertRaisesRegex(AgentError, "no true answer: (a line is missing|it misstates)"):
+                self.through(liar).call("Statement", asked)
 
     def test_what_has_no_proof_is_refused(self) -> None:
         with self.assert_fails("unimplemented"):

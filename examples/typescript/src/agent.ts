@@ -5,7 +5,15 @@ import { types } from "node:util";
 import { Attempts } from "./attempts.js";
 import { type BatchJob, BatchStopped, type Outcome, runBatch } from "./batch.js";
 import { type Booked, bookedOf, type Job, jobOf } from "./books.js";
-import { type ChangesOptions, type Commit, commitsIn, contentOf, type Written, writtenOf } from "./changes.js";
+import {
+  type ChangesOptions,
+  type Commit,
+  commitsIn,
+  contentOf,
+  type RawWrite,
+  type Written,
+  writtenOf,
+} from "./changes.js";
 import { Instant } from "./clock.js";
 import { AgentError, isAboutAnotherID } from "./errors.js";
 import { beginJob, endJob, Grant, isIncomplete } from "./grant.js";
@@ -37,6 +45,8 @@ export class Agent {
   readonly #link: Link;
   readonly #label: string | undefined;
   readonly #sameMachine: boolean;
+  /** Whether the agent is on the network, and must prove what it says. */
+  readonly #proof: boolean;
   readonly #grantsCall: Call = (method, body, signal) => this.call(method, body, signal);
 
   /**
@@ -51,6 +61,7 @@ export class Agent {
     const way = typeof at === "string" || "port" in at ? at : wayOfProfile(at);
     this.#link = Link.of(way instanceof Network ? way : localRoute(way));
     this.#label = label;
+    this.#proof = way instanceof Network;
     this.#sameMachine = typeof way === "string";
   }
 
@@ -103,12 +114,19 @@ export class Agent {
   async *watch(name: string, signal?: AbortSignal): AsyncGenerator<Written> {
     for (let last: Written | undefined; ; ) {
       const after: { after?: string } = last === undefined ? {} : { after: String(last.version) };
-      const { write } = await this.call("WatchRecord", { name, ...after, text: true }, signal);
-      if (write !== undefined) {
+      const told = last || !this.#proof ? await this.call("WatchRecord", { name, ...after, text: true }, signal) : {};
+      const write = this.#proof ? await this.#peeked(name, signal) : told.write;
+      if (write !== undefined && write.version !== after.after) {
         last = { ...writtenOf(write), old: last?.new };
         yield { ...last };
       }
     }
+  }
+
+  /** An agent on the network only says when to look. */
+  async #peeked(name: string, signal: AbortSignal | undefined): Promise<RawWrite> {
+    const row = rowOf((await this.call("Get", { names: [name], text: true, peek: true }, signal)).records, name);
+    return { name, binaryName: "", new: row, version: BigInt(row.version) < 1n << 62n ? row.version : "0" };
   }
 
   /** Yields a record's writes from one time up to another, from the agent's --books. */
@@ -124,7 +142,7 @@ export class Agent {
     };
     let after = "";
     do {
-      const page = await this.call("Statement", { name, ...period, after, text: true }, signal);
+      const page = await this.call("Statement", { name, ...period, after, text: true, proof: this.#proof }, signal);
       yield* page.lines.map(bookedOf);
       after = page.next;
     } while (after !== "");
@@ -132,7 +150,7 @@ export class Agent {
 
   /** Returns how the job with an id ended, when, and what it wrote, from the agent's --books. */
   async job(once: string, signal?: AbortSignal): Promise<Job> {
-    const { job, earlier } = await this.call("Job", { once, text: true }, signal);
+    const { job, earlier } = await this.call("Job", { once, text: true, proof: this.#proof }, signal);
     return jobOf(job, earlier);
   }
 

@@ -23,6 +23,7 @@ export interface Entry {
   latest?: string;
   commit: Page["commits"][number];
   ending: string;
+  proof?: string;
 }
 
 /** Reads a line. */

@@ -36,12 +36,22 @@ export interface Checked {
   proofFile(): Buffer;
 }
 
+/** A commit as its proof shows it. Each write is its name, its old and new values, and its version. */
+export interface Proved {
+  cursor: Buffer;
+  ending: string;
+  ids: Buffer[];
+  writes: unknown[][];
+}
+
 export interface Profile {
   readonly knownRules: number;
   readonly trust: { readonly files: unknown };
   read(name: string): Buffer;
   setIn(shard: number): number;
   begin(asked: Asked, nonce: Buffer): Checked;
+  checkStatement(name: Buffer, proofs: Buffer[]): Proved[];
+  checkJob(once: Buffer, proof: Buffer): Proved;
   keyOfAgent(certificate: Buffer): Buffer | undefined;
   certificateAge(): number;
   follow(shard: number, handOver: Buffer): void;

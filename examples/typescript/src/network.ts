@@ -7,6 +7,7 @@ import { connect, type TLSSocket } from "node:tls";
 import { type Checked, isRefusal, openProfile, type Profile, type Step } from "./checks.js";
 import { AgentError, proved } from "./errors.js";
 import { type Bytes, type Step as Given, invalid } from "./fields.js";
+import { checkJob, checkStatement } from "./past.js";
 import { believing, type Exchange, type Route } from "./route.js";
 import { type Call, Elsewhere, type Hold, type Stream } from "./stream.js";
 import { type Found, failure, handOver, kinds, type Request } from "./wire.js";
@@ -101,7 +102,7 @@ export class Network implements Route {
 
   exchange(request: Request, hold: Hold | undefined): Exchange {
     if (request.kind === kinds.Other) {
-      throw new AgentError("unimplemented", `${request.method} has no proof, so it needs an agent on this machine`);
+      return this.#checking(request);
     }
     try {
       return ["Release", "Renew", "Stamp"].includes(request.method) ? believing : new Proving(this, request, hold);
@@ -112,6 +113,39 @@ export class Network implements Route {
       throw error.failure === "too-large"
         ? new AgentError("resource_exhausted", error.message)
         : invalid(error.message);
+    }
+  }
+
+  #checking({ method, asked }: Request): Exchange {
+    const check = { Statement: checkStatement, Job: checkJob }[method];
+    if (method !== "WatchRecord" && !(check && (asked as { proof?: boolean }).proof)) {
+      throw new AgentError("unimplemented", `${method} has no proof, so it needs an agent on this machine`);
+    }
+    const outcome = async (stream: Stream, call: Call, body: Buffer) => {
+      const reply = await believing.outcome(stream, call, body);
+      try {
+        await this.checked(stream, () => check?.(this.profile, asked as never, reply as never));
+      } catch (error) {
+        stream.retired = true;
+        const why = `the agent at ${stream.address} has given no true answer: ${(error as Error).message}`;
+        throw new Elsewhere(new AgentError("unavailable", why));
+      }
+      return check ? reply : {}; // that a value has changed is only a hint
+    };
+    return { nonce: "", outcome };
+  }
+
+  /** Runs a check, and follows the hand-overs that it needs. */
+  async checked<T>(stream: Stream, check: () => T): Promise<T> {
+    for (;;) {
+      try {
+        return check();
+      } catch (error) {
+        if (!isRefusal(error) || error.shard === undefined) {
+          throw error;
+        }
+        await this.follow(stream, error.shard);
+      }
     }
   }
 
@@ -201,7 +235,7 @@ class Proving implements Exchange {
     let answer: number;
     try {
       said = call.failed ? failure(body) : { proof: body.subarray(request.kind === kinds.Acquire ? 4 : 0) };
-      answer = await this.#shown(stream, said.proof);
+      answer = await this.network.checked(stream, () => this.#check(said.proof));
     } catch (error) {
       const lied = error instanceof RangeError || (isRefusal(error) && !["file", "later"].includes(error.failure));
       throw this.#leave(stream, call, (error as Error).message, lied ? body : undefined);
@@ -240,19 +274,6 @@ class Proving implements Exchange {
     const left = checked.left();
     const records = request.records(request.locks.map(({ name }) => left.get(name) as Found));
     return request.fields.proof ? { records, proof: checked.proofFile().toString("base64") } : { records };
-  }
-
-  async #shown(stream: Stream, proof: Buffer): Promise<number> {
-    for (;;) {
-      try {
-        return this.#check(proof);
-      } catch (error) {
-        if (!isRefusal(error) || error.shard === undefined) {
-          throw error;
-        }
-        await this.network.follow(stream, error.shard);
-      }
-    }
   }
 
   /** Sends later calls to another agent, and keeps the evidence of a lie. */

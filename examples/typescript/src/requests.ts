@@ -55,10 +55,10 @@ export interface Calls {
   List: [{ prefix: string; after: string }, { names: string[]; binaryNames: string[]; next: string }];
   WatchRecord: [{ name: string; after?: string; text: true }, { write?: RawWrite }];
   Statement: [
-    { name: string; fromTime?: string; toTime?: string; after: string; text: true },
-    { lines: Entry[]; next: string },
+    { name: string; fromTime?: string; toTime?: string; after: string; text: true; proof?: boolean },
+    { lines: Entry[]; next: string; before?: string },
   ];
-  Job: [{ once: string; text: true }, { job: Entry; earlier: Entry[] }];
+  Job: [{ once: string; text: true; proof?: boolean }, { job: Entry; earlier: Entry[] }];
   Changes: [
     { prefix: string; after: string; untilNow: boolean; loop?: string; ageMs?: number; sinceUs?: number; text: true },
     Page,

@@ -44,6 +44,8 @@ export class Request {
   readonly locks: { mode: number; name: Bytes }[] = [];
   /** That of a job in a batch. */
   turn: { place: number; encoded: Bytes } | undefined;
+  /** A copy of the body of a call that goes as JSON. */
+  readonly asked: unknown;
   #bits = 0;
   #options: Bytes = "";
   readonly #body: Bytes = "";
@@ -56,6 +58,7 @@ export class Request {
     const fields = read?.(body, "the request") ?? {};
     this.fields = fields;
     this.kind = (read && kinds[method as keyof typeof kinds]) ?? kinds.Other;
+    this.asked = this.kind === kinds.Other ? structuredClone(body) : undefined;
     this.writes = writing.includes(method);
     this.grant = onGrant.includes(method) ? (fields.grant ?? "") : undefined;
     if (method === "Acquire") {

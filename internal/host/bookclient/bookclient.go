@@ -43,15 +43,27 @@ func (c Client) Statement(ctx context.Context, q books.Question, each func(*book
 	}
 	around, s := q.Around, &books.Statement{Name: []byte(q.Name), Period: q.Period}
 	q.Around = true // or else a line that is dated out of its order would leave a hole
-	return c.ask(ctx, q, func(r *books.Reply) error {
+	// A line between two of the period is given whatever its time, which is only the keeper's word.
+	var outside []*books.Line
+	begun := q.After != books.Cursor{}
+	return c.ask(ctx, q, func(r *books.Reply) (err error) {
 		if r.Line == nil {
 			return nil
 		} else if err := c.check(ctx, func(file *cluster.File) error { s.File = file; return s.Add(r.Line) }); err != nil {
 			return err
 		} else if !around && !q.Has(r.Line.When) {
+			if begun {
+				outside = append(outside, r.Line)
+			}
 			return nil
 		}
-		return each(r.Line)
+		for _, l := range append(outside, r.Line) {
+			if err == nil {
+				err = each(l)
+			}
+		}
+		outside, begun = nil, true
+		return err
 	})
 }
 

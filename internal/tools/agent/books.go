@@ -17,7 +17,7 @@ import (
 	"github.com/lockledger/lockledger/internal/tools/agent/agentpb"
 )
 
-// This file passes questions about the past on to an archive's book. The agent checks the proofs, and its callers take its word.
+// This file passes questions about the past on to an archive's book. The agent checks the proofs, and a caller can ask for them too.
 
 var errPageFull = errors.New("the page is full")
 
@@ -41,7 +41,10 @@ func (a *Agent) pageOfStatement(ctx context.Context, r *agentpb.StatementRequest
 	if len(r.After) > 0 && codec.Decode(r.After, &q.After) != nil {
 		return nil, fmt.Errorf("%w: after is not the next of a page", lockledger.ErrInvalid)
 	}
-	page, size := new(agentpb.StatementResponse), 0
+	page, size, had := new(agentpb.StatementResponse), 0, q.After
+	if r.Proof && had.Version > 0 {
+		q.After.Version-- // so that line comes again
+	}
 	err := a.book().WholeStatement(ctx, q, func(l *books.Line) error {
 		if size >= changesPerPage {
 			return errPageFull
@@ -49,6 +52,13 @@ func (a *Agent) pageOfStatement(ctx context.Context, r *agentpb.StatementRequest
 			l.Confine(*rights)
 		}
 		line := entryOf(l, r.Text, l)
+		if r.Proof {
+			line.Proof = codec.Append(nil, l)
+		}
+		if l.Cursor() == had {
+			page.Before = line.Proof
+			return nil
+		}
 		page.Lines, size, q.After = append(page.Lines, line), size+proto.Size(line), l.Cursor()
 		return nil
 	})
@@ -76,7 +86,9 @@ func (a *Agent) jobOf(ctx context.Context, r *agentpb.JobRequest, rights *cluste
 			reply.Earlier = append(reply.Earlier, reply.Job)
 		}
 		reply.Job = entryOf(&job.Spent, r.Text, writes...)
-		reply.Job.Ending = job.Ending().String()
+		if reply.Job.Ending = job.Ending().String(); r.Proof {
+			reply.Job.Proof = codec.Append(nil, job)
+		}
 	}
 	return reply, err
 }

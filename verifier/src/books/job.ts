@@ -7,7 +7,7 @@ import { commitFields, decodeLine, field, linesOf, valueFields } from "./text.js
 
 export const jobStart = '{"format":"lockledger/2/job",';
 
-function readUse(r: Reader) {
+export function readUse(r: Reader) {
   const spent = readLine(r);
   must(isId(spent.name), "malformed", "a job has no Once id");
   return { spent, writes: r.list(readLine), before: r.list(readLine) };
@@ -33,7 +33,7 @@ const sameRequest = (a: Line, b: Line) =>
   a.stamp.encoded.equals(b.stamp.encoded) &&
   a.batch.encoded.equals(b.batch.encoded);
 
-function checkUse(cluster: Cluster, { spent, writes, before }: Use) {
+export function checkUse(cluster: Cluster, { spent, writes, before }: Use) {
   checkLine(cluster, spent);
   const isOrdered = !firstBreak(writes, (a, b) => a.name.compare(b.name) < 0);
   must(isOrdered && !writes.some((w) => isId(w.name)), "record", "a write is repeated, or out of its order");

@@ -76,6 +76,10 @@ export function certifiedFrom(line: Line): bigint {
   return own ? timeOf(own.certificate) : 0n;
 }
 
+/** The commit's ids without their prefix, ascending. */
+export const idsOf = (line: Line): Buffer[] =>
+  [...line.spent.map((w) => w.name), ...line.elsewhere].map((id) => id.subarray(1)).sort(Buffer.compare);
+
 export const isFirst = (line: Line): boolean => line.version === 1n && !line.old;
 
 /** Refuses a line that does not come next. Returns whether it leaps, as after its record was deleted and forgotten. */

@@ -1,7 +1,7 @@
 // What a statement's or a job's file says in JSON. Each line is written again from its proof, and must have the same bytes.
 import { isUtf8 } from "node:buffer";
 import { decode, hex, must, type Read } from "../reader.js";
-import type { Line, Write } from "./line.js";
+import { idsOf, type Line, type Write } from "./line.js";
 
 const proofField = '"proof":"';
 
@@ -46,7 +46,7 @@ function timeFields({ earliest, latest }: Line): string {
 }
 
 export function commitFields(line: Line): string {
-  const ids = [...line.spent.map((w) => w.name), ...line.elsewhere].map((id) => id.subarray(1)).sort(Buffer.compare);
+  const ids = idsOf(line);
   const listed = (id: Buffer) => JSON.stringify(isUtf8(id) ? id.toString() : { base64: id.toString("base64") });
   const once = field("once", ids.find((id) => id.length > 0) ?? Buffer.of());
   const all = ids.length > 1 ? `"ids":[${ids.map(listed)}],` : "";

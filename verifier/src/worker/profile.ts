@@ -10,6 +10,7 @@ import { evidenceMagic } from "../evidence.js";
 import { attempt, counted, hex, int, must, Refusal } from "../reader.js";
 import { Checked } from "./call.js";
 import { type Asked, formOf } from "./form.js";
+import { checkLines, checkOneJob } from "./past.js";
 import { includes, setOf, Trust } from "./trust.js";
 
 export { Refusal };
@@ -78,6 +79,14 @@ export class Profile {
   /** Starts the checks of a call, which has a new nonce. */
   begin(asked: Asked, nonce: Buffer): Checked {
     return new Checked(this.trust, formOf(asked), nonce);
+  }
+
+  checkStatement(name: Buffer, proofs: Buffer[]) {
+    return checkLines(this.trust, name, proofs);
+  }
+
+  checkJob(once: Buffer, proof: Buffer) {
+    return checkOneJob(this.trust, once, proof);
   }
 
   /** Returns the key in an agent's certificate, if the owner in the newest file has made that. */

@@ -40,8 +40,15 @@ async function enrolled(role = "worker", owner = join(cluster, "owner")): Promis
   return profile;
 }
 
-async function serve(t: TestContext, profile?: string) {
-  const server = spawn(binary, ["agent", "--profile", profile ?? (await enrolled()), "--serve", "127.0.0.1:0"]);
+async function serve(t: TestContext, profile?: string, ...flags: string[]) {
+  const server = spawn(binary, [
+    "agent",
+    "--profile",
+    profile ?? (await enrolled()),
+    "--serve",
+    "127.0.0.1:0",
+    ...flags,
+  ]);
   t.after(() => void server.kill("SIGKILL"));
   const [ready] = await once(createInterface({ input: server.stdout }), "line");
   return { server, address: ready.split(" ").pop() as string };
@@ -250,6 +257,56 @@ test("every call ends as it does at a local agent", limit, async (t) => {
     assert.equal(await remote.apply(changes).catch(failure), await agent.apply(changes).catch(failure));
   }
   await assert.rejects(remote.names("").next(), { code: "unimplemented" });
+});
+
+test("the past and a watch are checked", limit, async (t) => {
+  const flags = ["--profile", join(cluster, "reader"), "--dir", fresh(), "--book", "--listen", "127.0.0.1:0"];
+  const keeper = spawn(binary, ["archive", ...flags], { stdio: ["ignore", "pipe", "inherit"] });
+  t.after(() => stop(keeper, "SIGTERM"));
+  const books =
+    String((await once(keeper.stdout, "data"))[0])
+      .trim()
+      .split(" ")
+      .at(-1) ?? "";
+  const profile = await enrolled();
+  const remote = through(t, profile, await serve(t, undefined, "--books", books));
+  const values = remote.watch("past/a");
+  assert.deepEqual((await values.next()).value, { name: "past/a", old: undefined, new: undefined, version: 0n });
+  const next = values.next();
+  await remote.apply([{ name: "past/a", add: 7n }], { once: "past-1" });
+  assert.equal((await next).value.new, "7");
+  await remote.apply(
+    ["past/a", "past/b", "past/c"].map((name) => ({ name, add: 1n })),
+    { once: "past-2" },
+  );
+  assert.deepEqual(
+    (await remote.job("past-2")).writes.map((write) => write.new),
+    ["8", "1", "1"],
+  );
+  const long = Array.from({ length: 10 }, (_, n) => String(n).repeat(60_000)); // which take several pages
+  for (const text of long) {
+    await put({ "past/a": text });
+  }
+  const written = [];
+  for await (const line of remote.statement("past/a")) {
+    written.push(line.writes[0]?.new);
+  }
+  assert.deepEqual(written, ["7", "8", ...long]);
+
+  const asked = { name: "past/a", after: "", text: true, proof: true } as const;
+  const page = await remote.call("Statement", asked);
+  for (const lie of [
+    { ...page, lines: page.lines.filter((_, i) => i !== 1) },
+    JSON.parse(JSON.stringify(page).replace('"text":"8"', '"text":"9"')),
+  ]) {
+    const told: Filter = (kind, body) => (kind === kinds.Other ? Buffer.from(JSON.stringify(lie)) : body);
+    const harmless: Filter = (kind, body) =>
+      kind === kinds.Other
+        ? Buffer.from(`${body.toString("latin1").split("\0\x09Statement")[0]}\0\x04List{}`, "latin1")
+        : body;
+    const fooled = through(t, profile, await liar(t, harmless, told));
+    await assert.rejects(fooled.call("Statement", asked), /no true answer: (a line is missing|it misstates)/);
+  }
 });
 
 test("the environment names the agents, and without the verifier they are refused", limit, async (t) => {

@@ -1580,7 +1580,9 @@ type StatementRequest struct {
 	// The page before's next, or empty for the first page.
 	After []byte `protobuf:"bytes,4,opt,name=after,proto3" json:"after,omitempty"`
 	// Give values as text, where they are UTF-8.
-	Text          bool `protobuf:"varint,5,opt,name=text,proto3" json:"text,omitempty"`
+	Text bool `protobuf:"varint,5,opt,name=text,proto3" json:"text,omitempty"`
+	// Give each line's proof.
+	Proof         bool `protobuf:"varint,6,opt,name=proof,proto3" json:"proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1650,12 +1652,21 @@ func (x *StatementRequest) GetText() bool {
 	return false
 }
 
+func (x *StatementRequest) GetProof() bool {
+	if x != nil {
+		return x.Proof
+	}
+	return false
+}
+
 type StatementResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Each has the record's one write. A page ends with the line that takes it over 1 MiB.
 	Lines []*Booked `protobuf:"bytes,1,rep,name=lines,proto3" json:"lines,omitempty"`
 	// Empty on the last page.
-	Next          []byte `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	Next []byte `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	// With proof and after: the proof of the last line of the page before, which the first of this one follows.
+	Before        []byte `protobuf:"bytes,3,opt,name=before,proto3" json:"before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1704,11 +1715,20 @@ func (x *StatementResponse) GetNext() []byte {
 	return nil
 }
 
+func (x *StatementResponse) GetBefore() []byte {
+	if x != nil {
+		return x.Before
+	}
+	return nil
+}
+
 type JobRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Once  string                 `protobuf:"bytes,1,opt,name=once,proto3" json:"once,omitempty"`
 	// Give values as text, where they are UTF-8.
-	Text          bool `protobuf:"varint,2,opt,name=text,proto3" json:"text,omitempty"`
+	Text bool `protobuf:"varint,2,opt,name=text,proto3" json:"text,omitempty"`
+	// Give each use's proof.
+	Proof         bool `protobuf:"varint,3,opt,name=proof,proto3" json:"proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1753,6 +1773,13 @@ func (x *JobRequest) GetOnce() string {
 func (x *JobRequest) GetText() bool {
 	if x != nil {
 		return x.Text
+	}
+	return false
+}
+
+func (x *JobRequest) GetProof() bool {
+	if x != nil {
+		return x.Proof
 	}
 	return false
 }
@@ -1819,7 +1846,9 @@ type Booked struct {
 	// It has no cursor, and is partial if the book lacks another shard's part.
 	Commit *Committed `protobuf:"bytes,3,opt,name=commit,proto3" json:"commit,omitempty"`
 	// Of a job: "done", "refused", "called off", "failed" or "called off or marked as done".
-	Ending        string `protobuf:"bytes,4,opt,name=ending,proto3" json:"ending,omitempty"`
+	Ending string `protobuf:"bytes,4,opt,name=ending,proto3" json:"ending,omitempty"`
+	// If it was asked for: a Line, or one of the Jobs, as in docs/formats.md.
+	Proof         []byte `protobuf:"bytes,5,opt,name=proof,proto3" json:"proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1880,6 +1909,13 @@ func (x *Booked) GetEnding() string {
 		return x.Ending
 	}
 	return ""
+}
+
+func (x *Booked) GetProof() []byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
 }
 
 type Written struct {
@@ -2982,28 +3018,32 @@ const file_lockledger_v1_agent_proto_rawDesc = "" +
 	"\x04text\x18\x03 \x01(\bR\x04textB\b\n" +
 	"\x06_after\"C\n" +
 	"\x13WatchRecordResponse\x12,\n" +
-	"\x05write\x18\x01 \x01(\v2\x16.lockledger.v1.WrittenR\x05write\"\xbe\x01\n" +
+	"\x05write\x18\x01 \x01(\v2\x16.lockledger.v1.WrittenR\x05write\"\xd4\x01\n" +
 	"\x10StatementRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x127\n" +
 	"\tfrom_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\bfromTime\x123\n" +
 	"\ato_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x06toTime\x12\x14\n" +
 	"\x05after\x18\x04 \x01(\fR\x05after\x12\x12\n" +
-	"\x04text\x18\x05 \x01(\bR\x04text\"T\n" +
+	"\x04text\x18\x05 \x01(\bR\x04text\x12\x14\n" +
+	"\x05proof\x18\x06 \x01(\bR\x05proof\"l\n" +
 	"\x11StatementResponse\x12+\n" +
 	"\x05lines\x18\x01 \x03(\v2\x15.lockledger.v1.BookedR\x05lines\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\fR\x04next\"4\n" +
+	"\x04next\x18\x02 \x01(\fR\x04next\x12\x16\n" +
+	"\x06before\x18\x03 \x01(\fR\x06before\"J\n" +
 	"\n" +
 	"JobRequest\x12\x12\n" +
 	"\x04once\x18\x01 \x01(\tR\x04once\x12\x12\n" +
-	"\x04text\x18\x02 \x01(\bR\x04text\"g\n" +
+	"\x04text\x18\x02 \x01(\bR\x04text\x12\x14\n" +
+	"\x05proof\x18\x03 \x01(\bR\x05proof\"g\n" +
 	"\vJobResponse\x12'\n" +
 	"\x03job\x18\x01 \x01(\v2\x15.lockledger.v1.BookedR\x03job\x12/\n" +
-	"\aearlier\x18\x02 \x03(\v2\x15.lockledger.v1.BookedR\aearlier\"\xb6\x01\n" +
+	"\aearlier\x18\x02 \x03(\v2\x15.lockledger.v1.BookedR\aearlier\"\xcc\x01\n" +
 	"\x06Booked\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x122\n" +
 	"\x06latest\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x06latest\x120\n" +
 	"\x06commit\x18\x03 \x01(\v2\x18.lockledger.v1.CommittedR\x06commit\x12\x16\n" +
-	"\x06ending\x18\x04 \x01(\tR\x06ending\"\xa8\x01\n" +
+	"\x06ending\x18\x04 \x01(\tR\x06ending\x12\x14\n" +
+	"\x05proof\x18\x05 \x01(\fR\x05proof\"\xa8\x01\n" +
 	"\aWritten\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
 	"\x03old\x18\x02 \x01(\v2\x14.lockledger.v1.ValueR\x03old\x12&\n" +
