@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -97,5 +98,51 @@ func TestANarrowReaderGetsManyPagesInOneAnswer(t *testing.T) {
 		if b.Batch != uint64(i+1) {
 			t.Fatalf("batch %d is in place %d", b.Batch, i)
 		}
+	}
+}
+
+// An import has left them all far behind, and the main job goes on writing.
+func TestACrowdThatIsBehindCatchesUp(t *testing.T) {
+	const readers, perBatch, behind = 200, 40, 4000 // 100 pages
+	w := start()
+	w.perPage, w.inMemory, w.sieve.room = core.ChangesPerPage/4, inMemory/4, inMemory/8
+	write := func() {
+		names := make([]string, perBatch)
+		for i := range names {
+			names[i] = fmt.Sprint("acct/", (int(w.certified.Batch)*perBatch+i)*7919%3_000_000, "/")
+		}
+		w.commit(128, names...)
+		w.run()
+	}
+	w.ask(wire.FetchChanges{})
+	for range behind {
+		write()
+	}
+	at := make([]uint64, readers)
+	ask := func(n int) {
+		m := after(at[n])
+		m.Prefix = fmt.Append(nil, "acct/", n, "/")
+		w.Receive(core.Peer{Role: cluster.Reader, Key: [32]byte{byte(n)}}, &m)
+	}
+	for n := range readers {
+		at[n] = uint64(n * 2)
+		ask(n)
+	}
+	for ; w.now < 6*time.Second; w.now += 4 * time.Millisecond { // six pages a second
+		w.sent, w.sentTo = nil, nil
+		write()
+		for i, m := range w.sent {
+			n := int(w.sentTo[i].Key[0])
+			for page := feed.Page(m.Page); len(page) > 0; {
+				if mark, _ := page.Skip(); mark.Batch != at[n]+1 {
+					t.Fatalf("reader %d gets batch %d after %d", n, mark.Batch, at[n])
+				}
+				at[n]++
+			}
+			ask(n)
+		}
+	}
+	if lag := w.certified.Batch - slices.Min(at); lag > 100 {
+		t.Errorf("the last is still %d batches behind", lag)
 	}
 }

@@ -19,10 +19,10 @@ const (
 	maxReaders = 1024
 	// One piece of work answers at most this many, which bounds the memory of their pages.
 	readersAtOnce = 16
-	// One answer has what a reader needs of so many pages at most.
-	pagesAtOnce = 16
+	// One answer has what a reader needs of about so many pages at most.
+	pagesAtOnce = 8
 	// Readers are paced, so that no number of them takes the shard's time. Each answer is followed by a rest, and a longer one for each byte
-	// that was read, decoded or sent for it. Readers who find the witness resting wait, and then get more batches at once. See journal/many-readers.md.
+	// that it has, and for the sieve's work. Readers who find the witness resting wait, and then get more batches at once. See journal/many-readers.md.
 	restPerAnswer, restPerByte = time.Millisecond, 2 * time.Nanosecond
 	// So much rest can be taken beforehand. It lets a few readers have their answers at once, and many those of an idle shard.
 	restAhead = 200 * time.Millisecond
@@ -74,8 +74,8 @@ type reader struct {
 	*wire.FetchChanges
 	peer   core.Peer
 	giveUp time.Duration
-	kept   page // if it is in memory
-	worked int  // bytes
+	kept   page          // if it is in memory
+	worked time.Duration // see sieve
 	answer *wire.Changes
 }
 
@@ -172,7 +172,7 @@ func (s *Server) serve(readers []reader) {
 		s.working = false
 		for _, r := range readers {
 			s.served += uint64(len(r.answer.Page))
-			s.rested = max(s.rested, s.view.Now()-restAhead) + restPerAnswer + time.Duration(r.worked+len(r.answer.Page))*restPerByte
+			s.rested = max(s.rested, s.view.Now()-restAhead) + restPerAnswer + r.worked + time.Duration(len(r.answer.Page))*restPerByte
 			s.env.Send(r.peer, r.answer)
 		}
 	})
@@ -204,26 +204,39 @@ func (s *Server) fill(r *reader, recent []page) {
 	r.answer.Lack, r.answer.Page, r.answer.More = lack, slices.Clone(page[:min(len(page), perMessage)]), len(page) > perMessage
 }
 
-// extend adds the next pages to a short answer. A reader that waits its turn could otherwise get no more than a page in each.
+// extend adds later batches to a short answer. A reader that waits its turn could otherwise get no more than a page in each.
+// All go about equally far, so a crowd that is behind stays together, and its first reader sifts for all.
 func (s *Server) extend(r *reader, answer feed.Page, after uint64, recent []page) feed.Page {
-	for n := 1; n < pagesAtOnce && len(answer) < s.perPage/4 && after < r.answer.Certified.Batch; n++ {
-		var kept feed.Page
-		var end core.PageEnd
-		if i := slices.IndexFunc(recent, func(p page) bool { return p.goesOnFrom(after, 0) }); i < 0 {
-			kept, end = s.sieve.read(s.store, after, 0)
-		} else if recent[i].section == nil {
-			kept, end = recent[i].bytes, recent[i].end()
+	answer = slices.Clip(answer) // which may be a kept page itself
+	for passed := 0; passed < pagesAtOnce*s.perPage && len(answer) < s.perPage/4 && after < r.answer.Certified.Batch; {
+		if next := s.sieve.known(after + 1); next.passes(r.Prefix, r.peer.Rights) {
+			answer, after, passed = append(answer, next.rest...), after+1, passed+next.length
+			continue
 		}
-		if head, err := kept.Skip(); err != nil || head.Batch != after || end.Step != 0 || len(kept) > 2*s.perPage || kept.FirstStep() > 1 {
+		kept, last := s.batchesAfter(after, recent)
+		more := answer
+		if len(kept) == 0 || s.sieve.addAll(&more, kept, r.Prefix, r.peer.Rights) != nil {
 			break
 		}
-		more := slices.Clip(answer) // which may be a kept page itself
-		if s.sieve.addAll(&more, kept, r.Prefix, r.peer.Rights) != nil {
-			break
-		}
-		answer, after = more, end.Batch
+		answer, after, passed = more, last, passed+len(kept)
 	}
 	return answer
+}
+
+// batchesAfter returns the rest of a page, or nothing if that is gone or long.
+func (s *Server) batchesAfter(after uint64, recent []page) (kept feed.Page, last uint64) {
+	var end core.PageEnd
+	if i := slices.IndexFunc(recent, func(p page) bool { return p.goesOnFrom(after, 0) }); i < 0 {
+		kept, end = s.sieve.read(s.store, after, 0)
+	} else if recent[i].section == nil {
+		kept, end = recent[i].bytes, recent[i].end()
+	}
+	head, err := kept.Skip()
+	if err != nil || head.Batch > after || end.Step != 0 || len(kept) > 2*s.perPage || kept.FirstStep() > 1 {
+		return nil, 0
+	}
+	kept.Cut(after - head.Batch)
+	return kept, end.Batch
 }
 
 // cut makes the reader's page from the one that is kept, which has whole batches or a section of one.
@@ -264,7 +277,7 @@ func (r *reader) cut(kept feed.Page, known *sieve, whole bool) (page feed.Page, 
 	} else if whole {
 		return page, 0
 	}
-	known.worked += len(kept)
+	known.worked += time.Duration(len(kept)) * decodePerByte
 	for len(kept) > 0 {
 		b, err := kept.Next()
 		if err != nil {
