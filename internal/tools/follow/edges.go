@@ -46,9 +46,12 @@ func newWrite(l *ledger.Ledger, e *ledger.Step, step *Step) *Write {
 }
 
 // keep notes a batch as the last of the cut so far.
-func (k *track) keep(step *Step) {
+func (k *track) keep(step *Step, withWrite bool) {
 	k.pass(step)
 	k.edge.When = step.When
+	if !withWrite {
+		return
+	}
 	if all := writes(k.Ledger); len(all) > 0 {
 		k.edge.Kept = newWrite(k.Ledger, &all[len(all)-1], step)
 	}

@@ -37,6 +37,8 @@ type Target struct {
 	Inside *uint16
 	// KeepsID, if set, reports whether the caller keeps a Once id that a batch after the cut has written.
 	KeepsID func(name []byte, batch uint64) bool
+	// NoWrites says that the caller does not look at the writes of the Edges. Finding them takes as long as the replay.
+	NoWrites bool
 }
 
 // Reach replays a backup's ledgers to exactly the target. If that names no one cut, or one that halves a transfer or is not of one moment, the error is a *Refusal.
@@ -215,12 +217,20 @@ func (t *tracks) advance(k *track) error {
 		} else if err != nil {
 			return err
 		}
-		k.keep(step)
+		k.keep(step, t.needsWrites())
 	}
+}
+
+// needsWrites reports whether the writes on each side of the cut must be found. A cut that was named is of one moment only if they agree.
+func (t *tracks) needsWrites() bool {
+	return !t.target.NoWrites || len(t.all) > 1 && !t.target.Cut.IsZero() && t.ends == nil
 }
 
 // lookBeyond finds what the cut drops. One that was looked up for a time is of one moment already.
 func (t *tracks) lookBeyond(ctx context.Context) error {
+	if !t.needsWrites() {
+		return nil
+	}
 	for _, k := range t.all { // one at a time, since each reads the others, and may need a copy of its shard
 		k.edge.Unread = t.findDropped(k)
 	}
