@@ -49,6 +49,10 @@ export class Reader {
   since(start: number): Buffer {
     return this.input.subarray(start, this.at);
   }
+  /** The same, with one byte in each character. */
+  text(start: number): string {
+    return this.input.toString("latin1", start, this.at);
+  }
   take(length: number): Buffer {
     return this.since(this.skip(length));
   }
@@ -107,7 +111,7 @@ export class Reader {
     return Object.assign(this.encoded(read), { signature: this.sig() });
   }
   /** Returns where the skipped bytes begin. */
-  private skip(length: number): number {
+  skip(length: number): number {
     must(length <= this.input.length - this.at, "malformed", "the input ends early");
     this.at += length;
     return this.at - length;

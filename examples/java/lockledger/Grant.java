@@ -145,12 +145,11 @@ public final class Grant implements AutoCloseable {
     saving.lock();
     try {
       seal();
-      if (endedBy == 0) {
-        endedBy = Wire.RELEASE;
-        failure = new AgentException(Code.NOT_FOUND, "the grant has been released, so nothing was written");
-      }
+      endedBy = endedBy == 0 ? Wire.RELEASE : endedBy;
       over.complete(null);
-      hold.stream().release(hold).exceptionally(gone -> null).completeOnTimeout(null, 5000, MILLISECONDS).join();
+      if (!hold.ended.isDone()) {
+        hold.stream().release(hold).exceptionally(gone -> null).completeOnTimeout(null, 5000, MILLISECONDS).join();
+      }
     } finally {
       saving.unlock();
     }
@@ -179,6 +178,8 @@ public final class Grant implements AutoCloseable {
       if (endedBy == 0) {
         seal();
         saveOnce(kind);
+      } else if (endedBy == Wire.RELEASE) {
+        throw new AgentException(Code.NOT_FOUND, "the grant has been released, so nothing was written");
       } else if (failure != null) {
         throw failure;
       } else if (endedBy == Wire.MARK_FAILED && kind != endedBy) {
@@ -215,7 +216,9 @@ public final class Grant implements AutoCloseable {
       throw e;
     } finally {
       over.complete(null);
-      hold.stream().release(hold); // a failure may have left it open
+      if (!hold.ended.isDone()) { // a failure has left it open
+        hold.stream().release(hold);
+      }
     }
   }
 

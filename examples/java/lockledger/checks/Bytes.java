@@ -2,7 +2,7 @@ package lockledger.checks;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
@@ -12,6 +12,7 @@ import java.util.List;
 /** Bytes that never change, with the encoding and the digests of docs/formats.md. */
 public final class Bytes implements Comparable<Bytes> {
   public static final Bytes EMPTY = zeros(0);
+  private static final ThreadLocal<MessageDigest> SHA_256 = ThreadLocal.withInitial(() -> hasher("SHA-256"));
 
   private final byte[] data;
 
@@ -49,22 +50,31 @@ public final class Bytes implements Comparable<Bytes> {
   }
 
   public static Bytes join(List<Bytes> parts) {
-    var all = new ByteArrayOutputStream();
-    parts.forEach(part -> all.writeBytes(part.data));
-    return new Bytes(all.toByteArray());
+    int size = 0;
+    for (Bytes part : parts) {
+      size = Math.addExact(size, part.data.length);
+    }
+    var all = ByteBuffer.allocate(size);
+    for (Bytes part : parts) {
+      all.put(part.data);
+    }
+    return new Bytes(all.array());
   }
 
   public static Bytes hash(Bytes... parts) {
-    return hashWith("SHA-256", parts);
+    return hashWith(SHA_256.get(), parts);
   }
 
-  static Bytes hashWith(String algorithm, Bytes... parts) {
+  static Bytes hashWith(MessageDigest digest, Bytes... parts) {
+    for (Bytes part : parts) {
+      digest.update(part.data);
+    }
+    return new Bytes(digest.digest());
+  }
+
+  static MessageDigest hasher(String algorithm) {
     try {
-      var digest = MessageDigest.getInstance(algorithm);
-      for (Bytes part : parts) {
-        digest.update(part.data);
-      }
-      return new Bytes(digest.digest());
+      return MessageDigest.getInstance(algorithm);
     } catch (NoSuchAlgorithmException e) {
       throw new AssertionError("every JDK has it", e);
     }

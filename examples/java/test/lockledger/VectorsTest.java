@@ -25,7 +25,19 @@ import lockledger.checks.Trust;
 final class VectorsTest {
   private static final Map<String, Cluster> CLUSTERS = new HashMap<>();
 
-  public static void main(String[] args) throws IOException {
+  public static void main(String[] args) throws Exception {
+    var random = new java.security.SecureRandom();
+    for (int n = 0; n < 300; n++) {
+      var keys = java.security.KeyPairGenerator.getInstance("Ed25519").generateKeyPair();
+      var signer = java.security.Signature.getInstance("Ed25519");
+      signer.initSign(keys.getPrivate(), random);
+      signer.update((byte) n);
+      byte[] signature = signer.sign();
+      Bytes key = Bytes.copyOf(keys.getPublic().getEncoded()).slice(12, 44), message = Bytes.number(1, n);
+      expect("the JDK's signature for " + key.hex(), true, Signatures.verifies(key, message, Bytes.copyOf(signature)));
+      signature[n % 64] ^= (byte) (1 << n % 7);
+      expect("a damaged one for " + key.hex(), false, Signatures.verifies(key, message, Bytes.copyOf(signature)));
+    }
     for (Json v : load("signatures")) {
       expect(v, !v.has("failure"),
           Signatures.verifies(v.get("key").hex(), v.get("digest").hex(), v.get("signature").hex()));

@@ -1,17 +1,19 @@
 """Reads a proof, and checks that each of its echoes, sights and entries is in a certified batch."""
 
+import functools
+from collections.abc import Callable
 from struct import Struct
 from typing import NamedTuple
 
 from .cluster import Cluster, Header, read_certificate, read_header
-from .encoding import ZERO_HASH, Reader, digest, hash_of, must, number
+from .encoding import ZERO_HASH, Reader, climb, digest, hash_of, must, number
 from .trust import Trust
 
 TAKEN, GRANTED, RELEASED, WRITTEN, READ, APPLIED = 2, 3, 4, 5, 7, 8
 _SHARED, _EXCLUSIVE = 1, 2
-_ENTRY, _STEP = Struct(">B32s32sQQIIIIIQHq"), Struct(">BQQHq")
+_ENTRY, _STEP, _ECHO = Struct(">B32s32sQQIIIIIQHq"), Struct(">BQQHq"), Struct(">xQB16s")
 _IS_FLOOR, _IS_RESTORED = 1 << 63, 1 << 62
-_MAX_LEAVES = 49_152
+_MAX_LEAVES, _LONGEST_KNOWN = 49_152, 4096
 
 # A shard, a session's id and its operation's number.
 RequestID = tuple[int, bytes, int]
@@ -88,19 +90,18 @@ def certified(trust: Trust, then: list[Cluster], proof: bytes) -> tuple[list[Ech
     sights: list[Sight] = []
     entries: list[Seen] = []
     while not r.done():
-        start, opener = r.at, r.take(72)
-        session = opener[:8] + digest(2, b"session", ZERO_HASH, opener)
-        stamp = b"\x20" + session + r.take(92)
-        later = [(r.take(133), r.take(32)) for _ in range(r.number(4))]
-        part_path = Reader(proof)
-        part_path.at = r.at
-        r.take(33 * r.number(4, 32))
-        place = Place(r.since(start), read_header(r), read_certificate(r))
+        start = r.skip(72 + 92)
+        r.skip(165 * r.number(4))
+        r.skip(33 * r.number(4) + 216 + 8)
+        r.skip(73 * r.number(4))
+        site = r.since(start)
+        session, place, check_root = _known_site(site) if len(site) <= _LONGEST_KNOWN else _site(site)
         roots = set()
         for _ in range(r.number(2, _MAX_LEAVES - len(echoes) - len(sights) - len(entries), 1)):
             start = r.at
             if r.peek() == 4:
-                _, op, answer, tag = r.take(1), r.number(8), r.number(1, 25), r.take(16)
+                op, answer, tag = _ECHO.unpack(r.take(_ECHO.size))
+                must(answer <= 25, "malformed", "an echo has an unknown answer")
                 echoes.append(Echo((place.header.shard, session, op), answer, tag))
                 roots.add(r.climb_wide(hash_of(r.since(start))))
             elif r.peek() == 5:
@@ -114,14 +115,37 @@ def certified(trust: Trust, then: list[Cluster], proof: bytes) -> tuple[list[Ech
                 roots.add(r.climb_wide(leaf))
                 entries.append(Seen((place.header.shard, session, entry.op), entry, item, r.since(start), place))
         must(len(roots) == 1, "root", "its items are not of one part")
-        part = hash_of(b"\0", stamp, roots.pop())
+        check_root(roots.pop())
+        trust.check(then, place.header, place.certificate)
+    return echoes, sights, entries
+
+
+def _site(encoded: bytes) -> tuple[bytes, Place, Callable[[bytes], None]]:
+    """Reads from an Opener to a Certificate. The function refuses a root of items that is not that part's."""
+    r = Reader(encoded)
+    opener = r.take(72)
+    session = opener[:8] + digest(2, b"session", ZERO_HASH, opener)
+    first = b"\x20" + session + r.take(92)
+    later = [(r.take(133), r.take(32)) for _ in range(r.number(4))]
+    part_path = r.path()
+    place, passed = Place(r.since(0), read_header(r), read_certificate(r)), b""
+
+    def check_root(items: bytes) -> None:
+        nonlocal passed
+        if items == passed:
+            return
+        part, stamp = hash_of(b"\0", first, items), first
         for hop, root in later:
             continues = hop[:81] == stamp[:41] + number(8, int.from_bytes(stamp[41:49], "big") + 1) + part
             must(continues, "chain", "the session's parts do not connect")
             part, stamp = hash_of(b"\0", hop, root), hop
-        must(part_path.climb(part) == place.header.root, "root", "its part is not in the batch")
-        trust.check(then, place.header, place.certificate)
-    return echoes, sights, entries
+        must(climb(part, part_path) == place.header.root, "root", "its part is not in the batch")
+        passed = items
+
+    return session, place, check_root
+
+
+_known_site = functools.lru_cache(256)(_site)  # the calls that one batch has answered share theirs
 
 
 def content_hash(name: bytes, value: bytes | None) -> bytes:

@@ -1,8 +1,11 @@
 """The encoding, digests and trees of docs/formats.md."""
 
+import functools
 from hashlib import sha256
+from struct import Struct
 
 ZERO_HASH = bytes(32)
+_SIBLING = Struct("B32s")
 
 
 class Refusal(Exception):
@@ -69,21 +72,43 @@ class Reader:
 
     def number(self, size: int, most: int = 2**64, least: int = 0) -> int:
         """Reads an unsigned integer."""
-        value = int.from_bytes(self.take(size), "big")
+        start = self.at  # as in take, since a call costs as much as the rest
+        self.at = end = start + size
+        value = int.from_bytes(self._data[start:end], "big")
+        if end > len(self._data):
+            raise Refusal("malformed", "it ends early")
         if not least <= value <= most:
             raise Refusal("malformed", f"the number {value} is out of range")
         return value
 
-    def climb(self, start: bytes) -> bytes:
-        """Reads a Path, and returns the root to which it leads."""
-        for _ in range(self.number(4, 32)):
-            left, sibling = self.number(1, 1), self.take(32)
-            start = sha256(b"\1" + sibling + start if left else b"\1" + start + sibling).digest()
+    def skip(self, size: int) -> int:
+        """Passes so many bytes, and returns where they begin."""
+        start = self.at
+        self.at = start + size
+        if self.at > len(self._data):
+            raise Refusal("malformed", "it ends early")
         return start
 
+    def path(self) -> bytes:
+        """Reads a Path, and returns its steps."""
+        return self.take(33 * self.number(4, 32))
+
     def climb_wide(self, start: bytes) -> bytes:
-        """Is climb for a WidePath."""
-        before = self.number(1, 7)
-        others = self.number(1, 7, before)
-        group = self.take(32 * before), start, self.take(32 * (others - before))
-        return self.climb(hash_of(b"\2", *group) if others else start)
+        """Reads a WidePath, and returns the root to which it leads."""
+        before, others = self.take(2)
+        must(before <= others < 8, "malformed", "not a group of leaves")
+        siblings, at = self.take(32 * others), 32 * before
+        return _climb_group(siblings[:at] + start + siblings[at:], self.path())
+
+
+def climb(start: bytes, path: bytes) -> bytes:
+    """Returns the root to which a Path's steps lead."""
+    for left, sibling in _SIBLING.iter_unpack(path):
+        must(left <= 1, "malformed", "a flag is neither 0 nor 1")
+        start = sha256(b"\1" + sibling + start if left else b"\1" + start + sibling).digest()
+    return start
+
+
+@functools.lru_cache(256)  # an echo, its entries and the next calls mostly share a group
+def _climb_group(leaves: bytes, path: bytes) -> bytes:
+    return climb(hash_of(b"\2", leaves) if len(leaves) > 32 else leaves, path)
