@@ -17,8 +17,9 @@ import (
 type arrival struct {
 	name, value []byte
 	last        *wire.Packed
-	onlyEntry   bool // the record keeps its value
-	implied     bool // the entry lacks the hash of its content
+	onlyEntry   bool     // the record keeps its value
+	implied     bool     // the entry lacks the hash of its content
+	content     sig.Hash // if so
 	touched     int64
 	hash        hashed // guesses the record, once there is one
 }
@@ -30,6 +31,7 @@ type arrivals struct {
 	unstored  []int32    // those whose values need room of their own
 	added     footprint  // by the newcomers
 	stray     bool       // an entry has come without its record
+	hasher    *sig.Hasher
 }
 
 // newcomer is all that one thread needs to give an arrival its place. It has to look neither at that nor at the record.
@@ -49,6 +51,7 @@ func (a *arrivals) update(l *Ledger) {
 	t, left := &l.table, 0
 	for from := 0; from < len(a.list); from += groupSize {
 		group := a.list[from:min(from+groupSize, len(a.list))]
+		a.hashImplied(group)
 		l.fetchFor(group)
 		for i := range group {
 			in := &group[i]
@@ -69,6 +72,25 @@ func (a *arrivals) update(l *Ledger) {
 		}
 	}
 	a.list = a.list[:left]
+}
+
+// hashImplied works out the contents that a supplement has left out. After an import that is all of them.
+func (a *arrivals) hashImplied(group []arrival) {
+	if a.hasher == nil {
+		a.hasher = new(sig.Hasher)
+	}
+	for i := range group {
+		if in := &group[i]; in.implied {
+			a.hasher.AddAny(&in.content, in.value)
+		}
+	}
+	a.hasher.Flush()
+	for i := range group {
+		if in := &group[i]; in.implied {
+			wire.AddContent(a.hasher, (*[32]byte)(&in.content), in.name, &in.content)
+		}
+	}
+	a.hasher.Flush()
 }
 
 // sort notes what an arrival that stays in the list needs.
@@ -114,7 +136,7 @@ func (in *arrival) fill(t *table, r *record) {
 	case in.onlyEntry:
 		content = *r.last.Content()
 	case in.implied:
-		content = wire.ContentHash(in.name, sig.Sum(in.value))
+		content = in.content
 	default:
 		content = *in.last.Content()
 	}
@@ -193,7 +215,7 @@ func (a *arrivals) storeRest(t *table) {
 			t.uncount(in.hash.guess)
 		}
 	}
-	*a = arrivals{list: a.list[:0], newcomers: a.newcomers[:0], unstored: a.unstored[:0]}
+	*a = arrivals{list: a.list[:0], newcomers: a.newcomers[:0], unstored: a.unstored[:0], hasher: a.hasher}
 }
 
 // indexAll adds cells to one index, which has room. It reads a record only if its hash is like another's.
