@@ -69,16 +69,23 @@ type waiter struct {
 	told           chan bool
 }
 
+// Refusal is ErrOverloaded for a call that could not finish in time. Ask before anything is spent on it, since refusals can outnumber the other calls ten to one.
+func (a *Agents) Refusal(ctx context.Context) error {
+	c := a.current.Load()
+	if pause := c.door.refusal(ctx); pause > 0 && c.serves() {
+		time.Sleep(pause)
+		return session.ErrOverloaded
+	}
+	return nil
+}
+
 // admit waits until a request may be sent. Unless it fails, leave must follow.
 func (c *conn) admit(ctx context.Context) error {
-	w, pause, sound := c.door.enter(ctx)
+	w, sound := c.door.enter(ctx)
 	if sound {
 		go c.sound() //nolint:gosec // it serves all calls
 	}
-	if pause > 0 {
-		time.Sleep(pause)
-		return session.ErrOverloaded
-	} else if w == nil {
+	if w == nil {
 		return nil
 	}
 	err := errMoved
@@ -110,38 +117,30 @@ func (c *conn) sound() {
 	}
 }
 
-// enter lets a request in, or gives it a place in the line, or a pause after which it is refused. Its caller may have to begin the sounding.
-func (d *door) enter(ctx context.Context) (_ *waiter, pause time.Duration, sound bool) {
+// enter lets a request in, or gives it a place in the line. Its caller may have to begin the sounding.
+func (d *door) enter(ctx context.Context) (_ *waiter, sound bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.open < leastWindow && len(d.line) == 0 {
 		d.open++
-		return nil, 0, false
+		return nil, false
 	}
-	now, deadline := d.clock(), time.Duration(0)
-	if t, bounded := ctx.Deadline(); bounded {
-		deadline = t.Sub(began)
-	}
-	sound = !d.sounding
-	w, pause := d.enterAt(now, deadline)
-	return w, pause, sound
-}
-
-func (d *door) enterAt(now, deadline time.Duration) (_ *waiter, pause time.Duration) {
 	if d.came++; !d.sounding {
-		d.sounding, d.due, d.stamped, d.mostOpen, d.left = true, now, now, d.open, 0
+		now := d.clock()
+		sound, d.sounding, d.due, d.stamped, d.mostOpen, d.left = true, true, now, now, d.open, 0
 	}
 	if d.open < d.window && len(d.line) == 0 {
 		d.open++
 		d.mostOpen = max(d.mostOpen, d.open)
-		return nil, 0
-	} else if deadline != 0 && d.refuses(now, deadline-now) {
-		return nil, max(min(d.trip(), longestRefusing, deadline-now), 1)
+		return nil, sound
 	}
-	w := &waiter{came: now, deadline: deadline, told: make(chan bool, 1)}
+	w := &waiter{came: d.clock(), told: make(chan bool, 1)}
+	if t, bounded := ctx.Deadline(); bounded {
+		w.deadline = t.Sub(began)
+	}
 	d.line = append(d.line, w)
 	d.unsent.Add(1)
-	return w, 0
+	return w, sound
 }
 
 // trip is how long a request is under way, on average.
@@ -151,21 +150,29 @@ func (d *door) timeFor(answers int) time.Duration {
 	return time.Duration(min(float64(answers)/max(d.pace, 1e-9), float64(time.Hour)))
 }
 
-// refuses reports whether a call that has so much time would lose too much of it in the line. That is only
-// an estimate, so the oldest must bear the first refusal out, unless the process has too many to wait for that.
-func (d *door) refuses(now, has time.Duration) bool {
-	if now >= max(d.overloadedUntil, d.refusesUntil) || len(d.line) < leastWindow {
-		return false
+// refusal returns a pause if a call would lose too much of its time in the line. That is only an estimate,
+// so the oldest must bear the first refusal out, unless the process has too many to wait for that.
+func (d *door) refusal(ctx context.Context) (pause time.Duration) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if len(d.line) < leastWindow {
+		return 0
 	}
+	now := d.clock()
+	deadline, bounded := ctx.Deadline()
+	if !bounded || now >= max(d.overloadedUntil, d.refusesUntil) {
+		return 0
+	}
+	has := deadline.Sub(began) - now
 	mayWait, many := has/shareOfTime, d.unsent.Load() > manyUnsent
 	if !many {
 		mayWait = max(mayWait, has-4*d.trip())
 	}
 	if d.timeFor(len(d.line)) <= mayWait || !many && now >= d.refusesUntil && now-d.line[0].came <= mayWait/2 {
-		return false
+		return 0
 	}
 	d.refusesUntil = now + overloadLasts
-	return true
+	return max(min(d.trip(), longestRefusing, has), 1)
 }
 
 // leave is told that a request has its answer, or was not sent.

@@ -46,13 +46,15 @@ func (u until) Deadline() (time.Time, bool) { return began.Add(u.at), true }
 func (w *world) run(span time.Duration, calls int, has time.Duration) {
 	for end := w.now + span; w.now < end; w.now += tick {
 		for range calls {
-			waits, pause, sound := w.enter(until{at: w.now + has})
+			if w.refusal(until{at: w.now + has}) > 0 {
+				w.refused++
+				continue
+			}
+			waits, sound := w.enter(until{at: w.now + has})
 			if sound {
 				w.stampDue = w.now
 			}
 			switch {
-			case pause > 0:
-				w.refused++
 			case waits != nil:
 				w.waiters = append(w.waiters, waits)
 			default:
