@@ -12,12 +12,15 @@ import (
 
 var scratch = sync.Pool{New: func() any { return new([]byte) }}
 
+var writers = sync.Pool{New: func() any { return new(codec.Coder) }}
+
 // hash encodes into a reused buffer, since the bytes are needed only to hash them.
 func hash(f codec.Func, sum func([]byte) sig.Hash) sig.Hash {
-	b, _ := scratch.Get().(*[]byte)
-	defer scratch.Put(b)
-	*b = codec.Append((*b)[:0], f)
-	return sum(*b)
+	c, _ := writers.Get().(*codec.Coder)
+	defer writers.Put(c)
+	*c = codec.Writer(c.Rest()[:0])
+	f(c)
+	return sum(c.Rest())
 }
 
 // hashPieces copies none of the pieces that may be long.

@@ -48,10 +48,10 @@ func (s *Stamp) standing(c *codec.Coder) {
 // PartHash is the hash of a part with this stamp and this root of its items. It
 // is the part's leaf in its batch's tree, and the next part's Prev.
 func (s *Stamp) PartHash(items sig.Hash) sig.Hash {
-	var room [StampSize + len(items)]byte
-	c := codec.Writer(room[:0])
-	s.Code(&c)
-	return merkle.Leaf(append(c.Rest(), items[:]...))
+	return hash(func(c *codec.Coder) {
+		s.Code(c)
+		c.Fixed(items[:])
+	}, merkle.Leaf)
 }
 
 // Answer is how an operation ended without touching a record.
