@@ -241,15 +241,10 @@ type debt struct {
 	bytes int
 }
 
-func debtsOf(legs wire.Legs) (owed []debt) {
-	for i := range legs {
-		owed = append(owed, debt{legs[i].Pin.Shard, perLeg + legs[i:i+1].Size()})
-	}
-	return owed
-}
+func debtOf(legs wire.Legs, i int) debt { return debt{legs[i].Pin.Shard, perLeg + legs[i:i+1].Size()} }
 
 func (s *session) owe(m remembered, sign int) {
-	for _, d := range m.debts {
+	for _, d := range m.owed {
 		s.quota.debts[d.shard] += sign * d.bytes
 		(*s.quota.allDebts)[d.shard] += sign * d.bytes
 		s.take(d.shard, sign*d.bytes)

@@ -156,7 +156,15 @@ func (l *Ledger) unpin(f wire.Fact) (bereft *session) {
 func (l *Ledger) finished(home, pin wire.Ref) {
 	m := l.recall(home)
 	legs := m.decode()
-	if i := slices.IndexFunc(legs, func(leg wire.Leg) bool { return leg.Pin == pin }); i >= 0 {
-		l.remember(l.sessions[home.Session], home.Op, m.at, slices.Delete(legs, i, i+1))
+	i := slices.IndexFunc(legs, func(leg wire.Leg) bool { return leg.Pin == pin })
+	if i < 0 {
+		return
 	}
+	s, rest := l.sessions[home.Session], remembered{}
+	if len(legs) > 1 {
+		rest = newRemembered(m.at, slices.Delete(legs, i, i+1))
+		rest.owed = slices.Concat(m.owed[:i], m.owed[i+1:])
+	}
+	l.noteForgotten(s, m.owed[i:i+1])
+	l.remember(s, home.Op, m, rest)
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/feed"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -19,18 +20,33 @@ type crossing struct {
 	hasHome  bool
 	lent     bool // see tellLenders
 	orphan   bool
-	barred   *wire.Ref // a pin that it cannot commit with; see bars.go
-	aborted  bool      // it cannot commit with any
-	warned   bool      // it was drawn in a full shard
-	frozen   bool      // it is a pin that was drawn in a frozen shard, so only its home's word writes it
-	reserved uint32    // bytes by which it may grow a full shard
+	barred   *wire.Ref   // a pin that it cannot commit with; see bars.go
+	aborted  bool        // it cannot commit with any
+	warned   bool        // it was drawn in a full shard
+	frozen   bool        // it is a pin that was drawn in a frozen shard, so only its home's word writes it
+	reserved uint32      // bytes by which it may grow a full shard
+	leg      feed.Digest // see legID
 }
 
 // remembered is a commit at home whose pins may not have their writes yet.
 type remembered struct {
-	at    int64  // uptime
-	legs  []byte // encoded, so that it is one allocation and keeps no batch alive
-	debts []debt
+	at   int64     // uptime
+	legs []byte    // encoded, so that it is one allocation and keeps no batch alive
+	owed []owedLeg // one for each of those
+}
+
+type owedLeg struct {
+	debt
+	noted feed.Digest // the ID under which the change feed has it, or zero
+}
+
+func newRemembered(at int64, legs wire.Legs) remembered {
+	m := remembered{at: at, owed: make([]owedLeg, len(legs))}
+	for i := range legs {
+		m.owed[i].debt = debtOf(legs, i)
+	}
+	m.legs = codec.Append(make([]byte, 0, legs.Size()), &legs)
+	return m
 }
 
 func (m remembered) decode() (legs wire.Legs) {
@@ -99,16 +115,38 @@ func (l *Ledger) decide(s *session, op *wire.Op) wire.Answer {
 	if l.missed(op.Deadline) {
 		return wire.Late
 	}
-	if !l.takesRoom(req, debtsOf(legs)) {
+	if !l.takesRoomFor(req, legs) {
 		if !l.has(wire.OneAnswerToDecide) {
 			l.answer(s, op.Number, wire.Full)
 		}
 		return wire.Overloaded
 	}
-	l.remember(s, op.Number, l.uptime.total, legs)
-	l.noteLegs(req, legs, op.Writes)
+	l.rememberLegs(req, legs, op.Writes)
 	l.close(req, committed, op.Writes)
 	return 0
+}
+
+func (l *Ledger) takesRoomFor(home *request, legs wire.Legs) bool {
+	owed := make([]debt, 0, 4)
+	for i := range legs {
+		owed = append(owed, debtOf(legs, i))
+	}
+	return l.takesRoom(home, owed)
+}
+
+// rememberLegs must come just before the home's own writes.
+func (l *Ledger) rememberLegs(home *request, legs wire.Legs, own []wire.Write) {
+	m := newRemembered(l.uptime.total, legs)
+	l.noteLegs(home, m, legs, own)
+	l.remember(home.session, home.op, remembered{}, m)
+}
+
+// forgetLegs drops a commit, if it is remembered.
+func (l *Ledger) forgetLegs(s *session, op uint64) {
+	if m := s.remembered[op]; m.legs != nil {
+		l.noteForgotten(s, m.owed)
+		l.remember(s, op, m, remembered{})
+	}
 }
 
 // mayBeHome reports whether a shard can decide this one's pins.
@@ -124,27 +162,22 @@ func (l *Ledger) mayBeLegs(legs wire.Legs) bool {
 	})
 }
 
-// remember replaces the legs kept for a commit; none drops it.
-func (l *Ledger) remember(s *session, op uint64, at int64, legs wire.Legs) {
-	was, now := s.remembered[op], remembered{at: at, debts: debtsOf(legs)}
-	if len(legs) > 0 {
-		now.legs = codec.Append(make([]byte, 0, legs.Size()), &legs)
-	}
-	l.noteForgotten(s, op, legs)
+// remember replaces what is kept for a commit. Either may have no legs.
+func (l *Ledger) remember(s *session, op uint64, was, now remembered) {
 	l.touch(s)
 	s.keepBytes(len(now.legs) - len(was.legs))
 	s.owed += len(now.legs) - len(was.legs)
-	if s.keep(op, now); now.legs != nil {
+	if s.keep(op, was, now); now.legs != nil {
 		l.crossed[s] = true
 	}
-	l.onUndo(func() { s.keep(op, was) })
+	l.onUndo(func() { s.keep(op, now, was) })
 }
 
 // A session's map of commits is made anew once it has held more than this many, and has shrunk by this factor.
 const smallMap = 32
 
-func (s *session) keep(op uint64, m remembered) {
-	s.owe(s.remembered[op], -1)
+func (s *session) keep(op uint64, was, m remembered) {
+	s.owe(was, -1)
 	s.owe(m, 1)
 	switch {
 	case m.legs == nil:

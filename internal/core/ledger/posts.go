@@ -78,12 +78,11 @@ func (l *Ledger) post(s *session, plan *wire.Plan) wire.Answer {
 		return 0
 	}
 	home, legs := l.homeFor(s, plan.Post), plan.Post.Legs
-	if !l.takesRoom(home, debtsOf(legs)) {
+	if !l.takesRoomFor(home, legs) {
 		return wire.Overloaded
 	}
-	l.remember(s, home.op, l.uptime.total, legs)
 	l.close(home, committed, nil)
-	l.noteLegs(home, legs, l.result.Writes)
+	l.rememberLegs(home, legs, l.result.Writes)
 	return 0
 }
 

@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"bytes"
-
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -57,6 +55,6 @@ func (it *item) codeRemembered(c *codec.Coder) {
 	}
 	var legs wire.Legs
 	if c.Require(codec.Decode(m.legs, &legs) == nil && it.l.mayBeLegs(legs), "bad legs"); c.Err() == nil {
-		it.session.keep(it.op, remembered{m.at, bytes.Clone(m.legs), debtsOf(legs)})
+		it.session.keep(it.op, it.session.remembered[it.op], newRemembered(m.at, legs))
 	}
 }

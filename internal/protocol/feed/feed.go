@@ -86,23 +86,26 @@ type Digest [16]byte
 // LegID names a pin together with its home.
 func LegID(home, pin wire.Ref) Digest {
 	var room [128]byte
-	c := codec.Writer(room[:0])
-	home.Code(&c)
-	pin.Code(&c)
-	return digest(c.Rest())
+	return digest(appendRef(appendRef(room[:0], &home), &pin))
+}
+
+// appendRef is wire.Ref.Code, whose Coder would put the room on the heap.
+func appendRef(b []byte, r *wire.Ref) []byte {
+	return binary.BigEndian.AppendUint64(append(binary.BigEndian.AppendUint16(b, r.Shard), r.Session[:]...), r.Op)
 }
 
 // NewLeg describes a pin's writes. Every reader gets it, so without the salt one could try values until the digest fits.
-func NewLeg(home, pin wire.Ref, salt sig.PublicKey, writes []wire.Write) Leg {
+func NewLeg(id Digest, salt sig.PublicKey, writes []wire.Write) Leg {
 	var room [512]byte
-	c := codec.Writer(room[:0])
-	c.Fixed(salt[:])
-	for _, w := range writes {
-		codec.U16(&c, &w.Claim)
-		c.Bool(&w.Delete)
-		c.Bytes(&w.Value)
+	b := append(room[:0], salt[:]...)
+	for i := range writes {
+		w, deletes := &writes[i], byte(0)
+		if w.Delete {
+			deletes = 1
+		}
+		b = appendBytes(append(binary.BigEndian.AppendUint16(b, w.Claim), deletes), w.Value)
 	}
-	return Leg{LegID(home, pin), digest(c.Rest())}
+	return Leg{id, digest(b)}
 }
 
 func digest(b []byte) Digest {
