@@ -39,9 +39,10 @@ func (r *run) follows(before *run) bool {
 type span struct {
 	Base uint64 `json:"base"`
 	// Time is that of a later batch, and zero until there is one.
-	Time       time.Time `json:"time,omitzero"`
-	StateBytes int64     `json:"state_bytes"`
-	LogBytes   int64     `json:"log_bytes"`
+	Time time.Time `json:"time,omitzero"`
+	// StateBytes are those before compression, since they say what a replay takes.
+	StateBytes int64 `json:"state_bytes"`
+	LogBytes   int64 `json:"log_bytes"`
 }
 
 const (

@@ -57,8 +57,11 @@ func TestThinningKeepsAStateForEachHourAndAllOfTheLog(t *testing.T) {
 	}
 }
 
-func TestTheLogIsCompressed(t *testing.T) {
-	w, _, _ := counting(t, 1)
+func TestTheLogAndTheStatesAreCompressed(t *testing.T) {
+	w, _, _ := counting(t, 1, 2, 3, 4)
+	if version, err := pack.VersionOf(w.a.path(0, stateName(w.span().Base)), kindState); err != nil || version != pack.Compressed {
+		t.Errorf("its states have version %d (%v)", version, err)
+	}
 	path, record := w.a.path(0, logName(1)), []byte(strings.Repeat("balance", 1000))
 	if version, err := pack.VersionOf(path, kindLog); err != nil || version != pack.Compressed {
 		t.Errorf("its files have version %d (%v)", version, err)

@@ -357,14 +357,23 @@ func (w *Writer) saveIndex() error {
 	return err
 }
 
+// write returns the size before any compression.
 func (w *Writer) write(name, kind string, records func(add func([]byte) error) error) (size int64, _ error) {
-	file, err := pack.Create(w.a.path(w.shard, name), kind)
+	create := pack.Create
+	if kind == kindState {
+		create = pack.CreateCompressed
+	}
+	file, err := create(w.a.path(w.shard, name), kind)
 	if err != nil {
 		return 0, err
 	}
 	defer file.Abort()
-	if err = records(file.Add); err == nil {
+	err = records(func(record []byte) error {
+		size += int64(len(record))
+		return file.Add(record)
+	})
+	if err == nil {
 		_, err = file.Commit()
 	}
-	return file.Size, err
+	return size, err
 }
