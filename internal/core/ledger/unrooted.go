@@ -48,7 +48,7 @@ func (l *Ledger) unrooted(r *Result) (u Unrooted) {
 	u.Weighed = l.work.weighed
 	for i := range r.Parts {
 		p := &r.Parts[i]
-		fold(&u.Sessions, [...]bool{p.Dropped, p.Barred, p.Grants, p.Astray})
+		fold(&u.Sessions, [...]bool{p.Dropped, p.Barred, p.Grants}) // no snapshot has Astray or Since
 		if fold(&u.Sessions, p.Lease); l.sessions[p.Session] != nil {
 			fold(&u.Sessions, l.sessions[p.Session].account)
 			l.foldSums(&u.Sessions, l.sessions[p.Session])
