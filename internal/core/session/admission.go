@@ -172,10 +172,10 @@ func (s *Session) noteFailure(r *Request) {
 }
 
 // foreseeFailure is given the oldest unsent requests at each answer. One that has no time left for a job's two rounds behind a
-// standing queue is as good as failed. Until its deadline showed that, the servers would work only for such requests.
+// lasting queue is as good as failed. Until its deadline showed that, the servers would work only for such requests.
 func (s *Session) foreseeFailure(r *Request) {
 	left := r.Deadline - s.now
-	if r.finished || r.Deadline == 0 || !s.rounds.queueStands(s.now) || left >= 2*s.rounds.lasting() {
+	if r.finished || r.Deadline == 0 || !s.rounds.queueLasts(s.now) || left >= 2*s.rounds.lasting() {
 		return
 	}
 	if waited := s.waitedAmidAnswers(r); waited >= brief && s.outbox.door.fullFor(brief, s.now) {

@@ -14,6 +14,7 @@ type sentFrame struct {
 	wall     int64
 	lastOp   uint64
 	requests [2]int // by class
+	among    int    // the requests in flight as it left, with its own
 	// The credit that it still takes, and all that was taken when it left.
 	values, ahead int
 }

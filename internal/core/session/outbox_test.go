@@ -210,7 +210,7 @@ func TestRefusalsBeginOnceAStandingQueueLeavesARequestNoTime(t *testing.T) {
 		s.outbox.door.fullSince.Store(int64(s.now - ms))
 		s.now += c.waited
 		s.outbox.silence.answered = s.now
-		s.rounds = rounds{base: 5 * ms, latest: [3]time.Duration{100 * ms, 100 * ms, 100 * ms}, longSince: s.now - c.lateFor}
+		s.rounds = rounds{base: 5 * ms, latest: [3]time.Duration{100 * ms, 100 * ms, 100 * ms}, queuedSince: s.now - c.lateFor}
 		if s.foreseeFailure(r); s.sheds() != c.want {
 			t.Errorf("%s: it refuses calls: %v", name, s.sheds())
 		}

@@ -22,16 +22,22 @@ type rounds struct {
 	write time.Duration
 	// longSince is when the first of an unbroken run of long rounds ended, or zero.
 	longSince time.Duration
+	// queuedSince is the same for rounds with any queue, which a window may keep from growing long.
+	queuedSince time.Duration
 }
 
 // note is given each frame's round.
 func (r *rounds) note(round, now time.Duration) {
 	r.base, r.least = min(cmp.Or(r.base, round), round), min(cmp.Or(r.least, round), round)
-	if r.long(round) {
-		r.longSince = cmp.Or(r.longSince, now)
-	} else {
-		r.longSince = 0
+	r.longSince, r.queuedSince = runFrom(r.longSince, now, r.long(round)), runFrom(r.queuedSince, now, r.queues(round))
+}
+
+// runFrom returns when a run began, or zero if it is broken.
+func runFrom(since, now time.Duration, goesOn bool) time.Duration {
+	if !goesOn {
+		return 0
 	}
+	return cmp.Or(since, now)
 }
 
 // noteDelivery is given the round of each delivery's last frame.
@@ -61,4 +67,9 @@ func (r *rounds) long(round time.Duration) bool { return r.excess(round) > 0 }
 // prompt ones follow. A queue that makes rounds long takes at least longRound to drain, and its answers are late for all that time.
 func (r *rounds) queueStands(now time.Duration) bool {
 	return r.longSince != 0 && now-r.longSince >= longRound
+}
+
+// queueLasts is queueStands for a queue of any length.
+func (r *rounds) queueLasts(now time.Duration) bool {
+	return r.queuedSince != 0 && now-r.queuedSince >= longRound
 }

@@ -67,7 +67,7 @@ func (s *Session) sounded(trip time.Duration) {
 			d.size = 0 // overloaded witnesses answer slowly too, and a wide window would then fail every hurried request
 		}
 		o.window.size, o.window.late = max(o.window.size, 2*d.size), false
-		s.rounds.base, s.rounds.longSince = s.rounds.latest[0], 0
+		s.rounds.base, s.rounds.longSince, s.rounds.queuedSince = s.rounds.latest[0], 0, 0
 		o.pacer.Moved(s.rounds.base)
 	}
 	d.open, d.slow = false, slow && !d.slow

@@ -17,7 +17,7 @@ func (s *Session) answer(frames, requests int, round, span time.Duration) {
 	for range frames {
 		s.now += span / time.Duration(frames)
 		s.rounds.note(round, s.now)
-		s.fitWindow(requests, round)
+		s.fitWindow(requests, round, round)
 	}
 }
 

@@ -277,6 +277,20 @@ func TestOverloadOnVeryThinLinks(t *testing.T) {
 	}
 }
 
+// Windows that have never been tried let in far more than could finish in time, and a third of the first second was served. Eight seeds now have 62 to 90%.
+func TestTheFirstMomentsOfAnOverloadAreNotLost(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	const peak, tick = 22_000, time.Second / 2 // the peak as in TestAnOverloadOfLocksKeepsItsGoodput
+	s := surgeIn(t, sim.Config{Unsent: new(atomic.Int64)}, 4, 400_000)
+	s.records = 3000
+	s.offer(peak/40, tick, 1)
+	served := s.offer(3*peak, time.Second, 1)
+	if s.Run(s.deadline); 100*served[0] < 55*peak {
+		t.Errorf("%d jobs succeed in the first second, at a peak of %d", served[0], peak)
+	}
+}
+
 // Here the locks are the limit, long before the links. Waiters take no room in a window, so they piled up, and after a second nothing succeeded.
 func TestAnOverloadOfLocksKeepsItsGoodput(t *testing.T) {
 	lengthy.Test(t)
