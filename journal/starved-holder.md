@@ -57,3 +57,20 @@ So this is the open bug [starved-program-loses-locks](bugs/starved-program-loses
 
 A second reader found that weaker than before, since it excuses any number of lost locks in such a run, and advised the drill's own mark of 2.7 times the capacity.
 We kept 2.99: one run lost a lock at 2.67, and two at 2.8 came within 0.7 s of it.
+
+## Rescuers on timers
+
+In `starved-program-loses-locks`, Go's queue is 5 s long. A goroutine that the network wakes joins its end, but one that a timer wakes runs next.
+So the commit "Keep the leases of a program that starves its client" has a ticker wake one of 16 rescuers, twenty times in a lease. If a renewal is late and the queue is long, the rescuer reads the client's links and takes its turn. Readers wait outside TLS, so that they hold no lock meanwhile.
+
+| 15 s with a lease of 2 s, on a busy host | kept the lock |
+|---|---|
+| without rescuers | never, so far |
+| with them, on the nodes' core | 7 of 16 |
+| with them, on a core of its own | 6 of 12 |
+
+In each of the six losses that we traced, somebody had begun a turn and never ended it. Go preempts a goroutine after 10 ms by the wall clock, and sends it to the end of the queue. The turns took up to 11 ms, since each had thousands of calls to handle.
+Shorter turns would make that rarer, but the kernel can set a thread aside for 10 ms at any moment. Half a cure was not worth 190 lines, so it is not kept.
+
+A whole one must need no turn. The rescuers would send pleas and count [respites](../docs/epochs.md#respites) themselves, from what the session last published. A link whose writer is preempted is then only one witness of several.
+That makes the lease a state that two threads change, so the model has to come first. It is not built.

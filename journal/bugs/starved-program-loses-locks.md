@@ -8,7 +8,7 @@
 
 **Cause.** The client's own goroutines wait behind the program's, so no renewal is sent and read within a lease.
 
-**Tried.** [Three changes](../starved-holder.md#the-same-in-overload-patient), none of which helped.
+**Tried.** [Three changes](../starved-holder.md#the-same-in-overload-patient), none of which helped, and [rescuers on timers](../starved-holder.md#rescuers-on-timers), which kept the lock in half of the runs.
 
 **Test.** `test/known/starved-program-loses-locks`. `TestEveryScenario` no longer excuses it, since [the door](../overload-door.md) keeps the drill's process from starving: six runs offered all of their load, and lost no lock.
 
