@@ -65,7 +65,7 @@ So the commit "Keep the leases of a program that starves its client" has a ticke
 
 | 15 s with a lease of 2 s, on a busy host | kept the lock |
 |---|---|
-| without rescuers | never, so far |
+| without rescuers | the case is expected to fail |
 | with them, on the nodes' core | 7 of 16 |
 | with them, on a core of its own | 6 of 12 |
 

@@ -178,7 +178,8 @@ func (s *Session) foreseeFailure(r *Request) {
 	if r.finished || r.Deadline == 0 || !s.rounds.queueLasts(s.now) || left >= 2*s.rounds.lasting() {
 		return
 	}
-	if waited := s.waitedAmidAnswers(r); waited >= brief && s.outbox.door.fullFor(brief, s.now) {
+	// One that has spent most of its time before the window was full has lost it to an outage.
+	if waited := s.waitedAmidAnswers(r); waited >= brief && s.outbox.door.fullFor(max(brief, waited/2), s.now) {
 		s.shedLike(waited + max(left, 0))
 	}
 }
