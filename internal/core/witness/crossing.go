@@ -97,3 +97,12 @@ func (w *Witness) Lend(to core.Peer, m wire.Message) {
 		w.WhenIdle(func() { w.lend(to, m) })
 	}
 }
+
+// retry takes up a request that has waited, by the way that it first came. The rest of the witness knows only the nodes of its file.
+func (w *Witness) retry(from core.Peer, m wire.Message) {
+	if from.Role == cluster.Coordinator && from.N >= len(w.File.Coordinators) || from.Role == cluster.Witness && from.N >= len(w.shard.Witnesses) {
+		w.Lend(from, m)
+	} else {
+		w.receive(from, m)
+	}
+}
