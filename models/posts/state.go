@@ -19,20 +19,23 @@ const (
 	onlyIfDone    explore.Rule = "P3: a post decides only if the conditions hold in every shard"
 	staysOpen     explore.Rule = "P3: the home is open until its post runs, and no longer"
 	yields        explore.Rule = "P4: a post that waits is withdrawn once a lent pin is wanted"
+	yieldsAtPins  explore.Rule = "P4: so does a job that waits for a pin in a higher shard"
+	passesOn      explore.Rule = "P4: a pin that is wanted makes those ahead of it so"
+	otherHomes    explore.Rule = "P4: only a pin with the same home makes none wanted"
 	withdrawFirst explore.Rule = "P4: the pins are given back only after the post has ended"
 )
 
 const (
 	maxJobs = 3
 	shards  = 3
-	records = shards + 1
+	records = 5
 	most    = 2 // a record's highest value, which stands for 2⁶³ − 1
 	// After losing its place this often, a job locks in the order of the shards.
 	mostYields = 1
 )
 
-// shardOf puts two records in the first shard, and one in each other.
-func shardOf(record int) int { return max(record-1, 0) }
+// shardOf puts two records in each shard but the last.
+func shardOf(record int) int { return record / 2 }
 
 type mode uint8
 
@@ -72,10 +75,9 @@ const (
 )
 
 type ticket struct {
-	phase  phase
-	ahead  uint8 // the jobs whose tickets are open and earlier
-	seen   int8  // the value at its grant
-	wanted bool  // a ticket has been drawn behind it
+	phase phase
+	ahead uint8 // the jobs whose tickets are open and earlier
+	seen  int8  // the value at its grant
 }
 
 type outcome uint8
@@ -89,8 +91,9 @@ const (
 // attempt is what starts afresh when a job has yielded.
 type attempt struct {
 	tickets   [records]ticket
-	withdrawn bool // its post has left the queues
-	barred    bool // its home has called a pin aborted
+	wanted    [shards]bool // its lent pins
+	withdrawn bool         // its post has left the queues
+	barred    bool         // its home has called a pin aborted
 }
 
 // state has values as differences from first, so that it starts as zero.

@@ -1,6 +1,10 @@
 package posts
 
-import "github.com/lockledger/lockledger/models/explore"
+import (
+	"slices"
+
+	"github.com/lockledger/lockledger/models/explore"
+)
 
 type mover struct {
 	*explore.Mover[state]
@@ -88,10 +92,37 @@ func (m mover) draw(s *state, j, shard int) {
 		for k := range m.jobs {
 			if t := &s.attempts[k].tickets[r]; t.phase == waiting || t.phase == held {
 				own.ahead |= 1 << k
-				t.wanted = m.posts(k) && shard > m.home(k) // only a lent pin is told
 			}
 		}
 		s.attempts[j].tickets[r] = own
+		if k := justAhead(s, own, r); k >= 0 && !(m.lends(j, shard) && (m.home(j) == m.home(k) || !m.Keeps(otherHomes))) {
+			m.want(s, k, shard)
+		}
+	}
+}
+
+func (m mover) lends(j, shard int) bool { return m.posts(j) && shard > m.home(j) }
+
+// justAhead returns the job whose ticket is the last before one, or -1.
+func justAhead(s *state, t ticket, r int) int {
+	for k := range maxJobs {
+		if t.ahead == s.attempts[k].tickets[r].ahead|1<<k {
+			return k
+		}
+	}
+	return -1
+}
+
+// want tells a job's pin that it is wanted, if that is lent (P4).
+func (m mover) want(s *state, j, shard int) {
+	if !m.lends(j, shard) || s.attempts[j].wanted[shard] {
+		return
+	}
+	s.attempts[j].wanted[shard] = true
+	for r, t := range s.attempts[j].tickets {
+		if k := justAhead(s, t, r); k >= 0 && shardOf(r) == shard && m.Keeps(passesOn) {
+			m.want(s, k, shard)
+		}
 	}
 }
 
@@ -159,11 +190,14 @@ func (m mover) yield(j int) {
 			m.Reach(yielded, true)
 		}, "job %d gives its pins back, and starts again", j)
 	}
-	wanted := false
-	for _, t := range a.tickets {
-		wanted = wanted || t.wanted
+	wanted := slices.Index(a.wanted[:], true)
+	if wanted < 0 {
+		return
 	}
-	if !wanted || m.has(j, unasked, allBut(-1)) {
+	if m.has(j, waiting, func(shard int) bool { return shard > wanted }) && m.Keeps(yieldsAtPins) {
+		m.Must(func(s *state) { s.attempts[j].withdrawn = true }, "job %d stops waiting for a pin", j)
+	}
+	if m.has(j, unasked, allBut(-1)) {
 		return
 	}
 	withdraw := func(s *state) {
@@ -205,7 +239,7 @@ func (m mover) end(s *state, j, shard int) {
 		if s.outcomes[j] == saved && c.mode == exclusive {
 			m.write(s, j, r)
 		}
-		t.phase, t.ahead, t.wanted = closed, 0, false
+		t.phase, t.ahead = closed, 0
 		for k := range m.jobs {
 			s.attempts[k].tickets[r].ahead &^= 1 << j
 		}

@@ -18,7 +18,7 @@ import (
 type crossing struct {
 	home     wire.Ref
 	hasHome  bool
-	lent     bool // see tellLenders
+	loan     loan
 	orphan   bool
 	barred   *wire.Ref   // a pin that it cannot commit with; see bars.go
 	aborted  bool        // it cannot commit with any
@@ -88,7 +88,10 @@ func (l *Ledger) pin(s *session, op *wire.Op, hashes []hashed) wire.Answer {
 	answer := l.acquire(s, op, hashes)
 	if answer == 0 {
 		req := s.requests.Get(op.Number)
-		req.cross = &crossing{home: op.Across.Home, hasHome: true, lent: op.Across.Lent, warned: l.fullFor(s), frozen: l.freeze.state != cluster.Thawed}
+		req.cross = &crossing{home: op.Across.Home, hasHome: true, warned: l.fullFor(s), frozen: l.freeze.state != cluster.Thawed}
+		if op.Lends() {
+			req.cross.loan = lent
+		}
 		l.notePinned(req)
 	}
 	return answer

@@ -86,15 +86,40 @@ func (l *Ledger) post(s *session, plan *wire.Plan) wire.Answer {
 	return 0
 }
 
-// tellLenders follows the draws of a request that waits. A pin whose home is a lower shard is out of the order that
-// rules out deadlocks, so its worker must know when others wait for it. It hears Busy, once for each ticket at most.
-func (l *Ledger) tellLenders(req *request) {
-	for i := range req.claims {
-		c := &req.claims[i]
-		if before := c.Previous(); before != nil && before.Ticket+1 == c.Ticket && before.Owner.request.isLent() {
+// tellLenders follows the draws of a request that waits. A lent pin is out of the order that rules out deadlocks, so its worker hears Busy once it is wanted.
+//
+// A lent pin does not make one with the same home's shard wanted. It holds nothing that their posts could wait for, and the two would only give way to each other in turn.
+// But once it is wanted itself, so are the lent pins ahead of it.
+func (l *Ledger) tellLenders(req *request, op *wire.Op) {
+	var wanted []*request
+	wantAhead := func(of *request, spared func(*request) bool) {
+		for i := range of.claims {
+			before := of.claims[i].Previous()
+			if before == nil || spared(before.Owner.request) {
+				continue
+			}
+			x := before.Owner.request.cross
 			l.answer(before.Owner.request.session, before.Owner.request.op, wire.Busy)
+			x.loan, wanted = wantedBack, append(wanted, before.Owner.request)
+			l.onUndo(func() { x.loan = lent })
 		}
+	}
+	wantAhead(req, func(pin *request) bool {
+		return !pin.isLent() || op.Lends() && op.Across.Home.Shard == pin.cross.home.Shard
+	})
+	for n := 0; n < len(wanted); n++ {
+		wantAhead(wanted[n], func(pin *request) bool { return !pin.isLent() })
 	}
 }
 
-func (req *request) isLent() bool { return req.cross != nil && req.cross.lent }
+// loan says whether a pin is lent.
+type loan uint8
+
+const (
+	notLent loan = iota
+	lent
+	wantedBack
+)
+
+// isLent reports whether a request is a lent pin that has yet to be wanted.
+func (req *request) isLent() bool { return req.cross != nil && req.cross.loan == lent }

@@ -9,16 +9,13 @@ import (
 
 func (x *crossing) code(c *codec.Coder) {
 	x.home.Code(c)
-	const none, kept, lent = 0, 1, 2
-	pin := uint8(none)
-	if x.lent {
-		pin = lent
-	} else if x.hasHome {
-		pin = kept
+	pin := x.loan // which shares the byte of hasHome
+	if x.hasHome {
+		pin++
 	}
-	if codec.U8(c, &pin); c.Reading() {
-		x.hasHome, x.lent = pin != none, pin == lent
-		c.Require(pin <= lent, "unknown kind of pin")
+	if codec.U8(c, &pin); c.Reading() && pin > 0 {
+		x.hasHome, x.loan = true, pin-1
+		c.Require(x.loan <= wantedBack, "unknown kind of pin")
 	}
 	c.Bool(&x.orphan)
 	c.Bool(&x.aborted)

@@ -20,7 +20,7 @@ type Leg interface {
 	Numbered()
 	// Waits says that the request is not to be granted at once: it is in a queue, must be sent again, or its answer is overdue.
 	Waits()
-	// Wanted says that another request waits behind a pin. Only one that is lent is sure to hear.
+	// Wanted says that the shard wants a lent pin back, if its request has to wait.
 	Wanted()
 	// Recall takes the grant back, unless the caller has been given it. Granted
 	// is then called again once the lease is sure.

@@ -33,14 +33,11 @@ func (s *Session) stepsOpen(r *Request, answer wire.Answer) bool {
 
 // isWantedBy reports whether an answer tells a lent pin that another request waits for it. A try that is busy has no ticket.
 func (r *Request) isWantedBy(answer wire.Answer) bool {
-	return answer == wire.Busy && r.isPin() && r.Records[0].Ticket != 0
+	return answer == wire.Busy && r.isPin() && r.Rounds != nil && r.Records[0].Ticket != 0
 }
 
 func (r *Request) tellWanted() {
-	if !r.awaited || !r.isPin() {
-		return
-	}
-	if leg, ok := r.leg(); ok {
+	if leg, ok := r.leg(); ok && r.Rounds.wanted {
 		leg.Wanted()
 	}
 }

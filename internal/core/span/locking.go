@@ -88,8 +88,9 @@ func (l *leg) Waits() {
 	r := l.whole
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if l.waited = true; r.phase == acquiring && !l.givenBack {
+	if l.waits, l.waited = true, true; r.phase == acquiring && !l.givenBack {
 		r.giveBack(l.n + 1)
+		r.giveWay()
 	}
 }
 
@@ -152,6 +153,7 @@ func (r *Request) advance(now time.Duration) {
 		if !r.legs[r.reached].asked {
 			r.ask(r.reached, r.asks)
 		}
+		r.giveWay()
 	case !r.all(func(l *leg) bool { return l.held }):
 	case now >= r.TrustedUntil():
 		// The values may not all be of one moment.

@@ -15,7 +15,7 @@ import (
 // Once the pins are held, one operation there takes the home's locks, makes its changes and decides the transfer. So the busy record is held for no time.
 //
 // That post may have to wait while it holds pins in higher shards, which could deadlock. So those pins are only lent:
-// if another request wants one while the post waits, the attempt gives way. The rules are those of models/posts.
+// if a request of another kind wants one while the job waits, the attempt gives way. The rules are those of models/posts.
 
 var (
 	// ErrGaveWay ends an attempt that has written nothing, and may be made again.
@@ -171,15 +171,18 @@ func (l *leg) Wanted() {
 	r := l.whole
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if l.wanted = true; r.post != nil {
-		r.giveWay()
-	}
+	l.wanted = true
+	r.giveWay()
 }
 
-// giveWay withdraws a post that may be waiting for a request which waits for one of its pins.
+// giveWay ends an attempt that waits in one shard while its pin in another is wanted, since that could be a deadlock.
 func (r *Request) giveWay() {
-	if r.post.waits && slices.ContainsFunc(r.legs, func(l *leg) bool { return l.wanted && r.lends(l) }) {
+	switch n := slices.IndexFunc(r.legs, func(l *leg) bool { return l.wanted && r.lends(l) }); {
+	case n < 0:
+	case r.post.waits:
 		r.post.withdraw()
+	case r.phase == acquiring && n < r.reached && r.reached < len(r.legs) && r.legs[r.reached].waits:
+		r.release(ErrGaveWay)
 	}
 }
 

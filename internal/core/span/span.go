@@ -92,7 +92,8 @@ type leg struct {
 	tried             bool // it was asked for beside the home, and not to wait
 	givenBack         bool // it was tried or refused, and is no part of the request any more
 	saved             bool // it has ended as the worker asked
-	waited            bool // it was not granted at once
+	waits             bool // see session.Leg
+	waited            bool // it, or a try before it, was not granted at once
 	wanted            bool // see session.Leg
 }
 

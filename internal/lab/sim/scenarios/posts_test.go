@@ -182,6 +182,42 @@ func TestAPostKeepsItsPlaceUnlessALentPinIsWanted(t *testing.T) {
 	}
 }
 
+func TestPostsToOneHomeKeepTheirPlacesAmongThemselves(t *testing.T) {
+	p := newPosting(t)
+	holder := hold(t, p.other, p.names[0])
+	var calls []*sim.Call
+	for range 3 {
+		calls = append(calls, p.worker.Post(0, addOne(p.names...)...))
+		p.Run(50 * time.Millisecond)
+	}
+	holder.Release()
+	for n, call := range calls {
+		if p.runs(call, job.Done); string(call.Request.Job.Writes[0].Value) != fmt.Sprint(n+1) {
+			t.Errorf("post %d has written %s", n, call.Request.Job.Writes[0].Value)
+		}
+	}
+}
+
+// The first post waits for the reader, the second for the first's pin, and the reader for another record of the second's.
+func TestNoDeadlockPassesThroughAPinThatWaitsBehindAPost(t *testing.T) {
+	for name, shard := range map[string]uint16{"in the same shard": 2, "in a lower shard": 1} {
+		t.Run(name, func(t *testing.T) {
+			p := newPosting(t)
+			fees, pinned, another := p.names[0], p.names[2], p.nameIn(shard, "another")
+			late := p.Hold(sim.From(p.other.Node), func(k *sim.Packet) bool { return k.Shard > 0 })
+			reader := p.other.Get(fees, another)
+			for _, changes := range [][]sim.Change{addOne(fees, pinned), addOne(fees, pinned, another)} {
+				p.Run(50 * time.Millisecond)
+				p.worker.Post(0, changes...)
+			}
+			p.Run(50 * time.Millisecond)
+			if late.Release(); !reader.AwaitGrant(time.Second) && reader.Err == nil {
+				t.Fatal("the reader waits")
+			}
+		})
+	}
+}
+
 // The worker keeps its lease at home and loses it in another shard. Its withdrawal comes too late.
 func TestAPostThatHasLostAPinWhileItWaitedWritesNothing(t *testing.T) {
 	p := newPosting(t)
