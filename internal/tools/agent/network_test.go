@@ -274,3 +274,20 @@ func TestAnAgentThatCannotLearnOfRevocationsTakesNoRequests(t *testing.T) {
 		return err == nil
 	})
 }
+
+func TestAGrantsPromiseCountsFromWhenItsCallHasLeftTheWorker(t *testing.T) {
+	t.Parallel()
+	const lease, wait = 20 * time.Second, 2 * time.Second
+	s := startServing(t, startCluster(t), 3) // so a link has one call at a time
+	c := must(lockledger.Open(t.Context(), s.cluster.Profile(), lockledger.WithAgents(s.address), lockledger.WithLease(lease)))
+	defer c.Close()
+	first, freed := must(c.Acquire(t.Context(), lockledger.Exclusive("first"))), make(chan time.Time, 1)
+	time.AfterFunc(wait, func() {
+		freed <- time.Now()
+		first.Drop()
+	})
+	second := must(c.Acquire(t.Context(), lockledger.Exclusive("second")))
+	if lasts := second.Remaining() + time.Since(<-freed); lasts < lease-wait/2 {
+		t.Errorf("it lasts for %v from when it could be sent", lasts)
+	}
+}
