@@ -505,9 +505,25 @@ func TestAWorkerReturnsToAnAgentThatIsBack(t *testing.T) {
 		w.has("a", "nil")
 	}
 	g := w.hold(lockledger.Exclusive("held"))
-	for before := agents[0].Told(); agents[0].Told() == before; time.Sleep(10 * time.Millisecond) {
-		w.has("a", "nil")
+	var waiters, readers sync.WaitGroup
+	for n, by := range []*bank{w, b} { // the first must keep its place
+		waiters.Go(func() {
+			heir := by.hold(lockledger.Exclusive("held"))
+			heir.Set("held", fmt.Append(nil, n))
+			b.check(heir.Commit(b.ctx))
+		})
+		b.awaitWaiters(n + 1)
 	}
-	g.Set("held", []byte("1"))
+	before := agents[0].Told()
+	for range 50 {
+		readers.Go(func() {
+			for agents[0].Told() == before {
+				w.has("a", "nil")
+			}
+		})
+	}
+	readers.Wait()
 	b.check(g.Commit(b.ctx))
+	waiters.Wait()
+	b.has("held", "1")
 }

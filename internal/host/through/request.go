@@ -89,8 +89,9 @@ func (a *Agents) do(ctx context.Context, how stream.Call, op wire.Op, runBy time
 		case !errors.Is(err, errMoved) && !errors.Is(err, agentlink.ErrStopping) && !closed(c.left):
 			return nil, 0, err
 		}
-		sentBefore = sentBefore || r.call.sent
-		c.leave()
+		if sentBefore = sentBefore || r.call.sent; a.current.Load() == c { // one that has been replaced may be sound, and keeps its waiters
+			c.leave()
+		}
 	}
 }
 
