@@ -30,4 +30,7 @@ A test with a simulated queue found the first two, and real processes the rest.
 The scenarios `overload-agent` and `overload-agent-patient` offer three times the capacity, with 250 ms and 2 s for each job. For these runs the second had 5 s, and agent, nodes and load had cores of their own.
 The commit "Try a worker's load with rare collections, and overloads with the agent on cores of its own" has the switches. Each cell is the share of the capacity over 10 s, and in the worst 2 s.
 
-RESULTS
+| three times the capacity, with the nodes, agent and load on 1, 1 and 2 crowded cores | 250 ms |
+|---|---|
+| no window | 0, 0% |
+| the first form | 70, 59% |
