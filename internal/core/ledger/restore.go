@@ -8,6 +8,7 @@ import (
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/job"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -48,7 +49,8 @@ func (k *Kept) Code(c *codec.Coder) {
 	c.Bytes(&k.Value)
 	codec.U64(c, &k.Version)
 	codec.U64(c, &k.Idle)
-	c.Require(len(k.Name) >= 1 && len(k.Name) <= wire.MaxName && len(k.Value) <= wire.MaxValue && int64(k.Version) > 0 && k.Idle >= 0, "not a written record")
+	c.Require(len(k.Name) >= 1 && len(k.Name) <= wire.MaxName && len(k.Value) <= wire.MaxValue && k.Idle >= 0, "not a written record")
+	c.Require(k.Version > 0 && k.Version < job.Unwritten(0), "a version that no write gives")
 }
 
 // Written yields each record that has a value, Once ids included, in no fixed order.

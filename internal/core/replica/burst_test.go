@@ -11,6 +11,7 @@ import (
 	"github.com/lockledger/lockledger/internal/core/replica"
 	"github.com/lockledger/lockledger/internal/host/store"
 	"github.com/lockledger/lockledger/internal/host/store/memfs"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -184,6 +185,7 @@ func TestABurstIsWaitedOutThoughTheLastCheckpointIsOfAMuchSmallerShard(t *testin
 }
 
 func TestAnImportIsSavedOnceAndGetsItsCheckpointLater(t *testing.T) {
+	lengthy.Test(t)
 	s := newLoaded(t)
 	s.run(time.Second/100, 9*mib)
 	before := s.checkpoint()

@@ -327,6 +327,7 @@ func TestAnOverloadWithLongDeadlinesPilesUpFewCalls(t *testing.T) {
 
 // The clients' windows must not close, since the witness's pauses are no queue.
 func TestALightLoadIsServedBehindAWitnessThatStutters(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	const rate, period, pause = 10_000, 200 * time.Millisecond, 150 * time.Millisecond
 	for _, deadline := range []time.Duration{250 * time.Millisecond, time.Minute} {
@@ -398,6 +399,7 @@ func TestAFailoverUnderACrowdCostsNothing(t *testing.T) {
 
 // A job's two rounds take eight hops, or at most 320 ms.
 func TestARoundTripThatGrowsStallsNoJob(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	const rate = 2000
 	s := newSurge(t, 1, 0)
