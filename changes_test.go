@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/lockledgertest"
 )
 
@@ -30,6 +31,7 @@ func TestChangesStartAtTheCallAndNotAtTheLoop(t *testing.T) {
 
 // Witnesses that know of no reader keep only 8 MiB.
 func TestALateLoopGetsNoGap(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	c := lockledgertest.Client(t)
 	feed := c.Changes(t.Context(), "acct/", "", lockledger.UntilNow())

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/verify"
 	"github.com/lockledger/lockledger/internal/tools/local"
 )
@@ -26,6 +27,7 @@ func withFeeAccount(t *testing.T, test func(b *bank, prefix, fees string)) {
 }
 
 func TestTransfersToAFeeAccountAreEachWholeAndInOneOrder(t *testing.T) {
+	lengthy.Test(t)
 	const transfers = 90
 	withFeeAccount(t, func(b *bank, prefix, fees string) {
 		cursor, err := b.Cursor(b.ctx)

@@ -7,9 +7,11 @@ import (
 	"testing"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 )
 
 func TestAddAndDeleteCommands(t *testing.T) {
+	lengthy.Test(t)
 	onBoth(t, func(ctx context.Context, t *testing.T, cl *cluster) {
 		names, proof := fresh(), filepath.Join(t.TempDir(), "proof")
 		run := func(line string, status int, want string) {

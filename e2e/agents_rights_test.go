@@ -10,6 +10,7 @@ import (
 	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/host/agentlink"
 	"github.com/lockledger/lockledger/internal/host/profiles"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/stream"
 )
@@ -33,6 +34,7 @@ func (r *runbook) dialAgent(profile string) (*agentlink.Link, error) {
 }
 
 func TestAnAgentServesNoCallerBeyondItsCredential(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for name, end := range endsOfACredential {
 		t.Run(name, func(t *testing.T) {
@@ -88,6 +90,7 @@ func TestAnAgentServesNoCallerBeyondItsCredential(t *testing.T) {
 }
 
 func TestWorkersLeaveAnAgentWhoseKeyIsRevoked(t *testing.T) {
+	lengthy.Test(t)
 	r := newRunbook(t, "--coordinators", "1", "--agents", "2")
 	addresses := strings.Split(read(t, r.path("agents")), ",")
 	open := func(addresses ...string) *lockledger.Client {

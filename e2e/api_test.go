@@ -16,6 +16,7 @@ import (
 
 	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/host/profiles"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -238,6 +239,7 @@ func TestOpenRefusesBadInput(t *testing.T) {
 
 // A redelivery that could only wait would be tried again and again, until its id had lapsed.
 func TestOnceAnswersWhileItsJobWaitsInALowerShard(t *testing.T) {
+	lengthy.Test(t)
 	ctx, cl := begin(t), sharded(t)
 	f, err := profiles.Load(filepath.Join(cl.dir, "cluster.json"))
 	must(t, err)

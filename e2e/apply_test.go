@@ -7,10 +7,12 @@ import (
 
 	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/host/profiles"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/netfault"
 )
 
 func TestApplyThroughAFailoverAndARestore(t *testing.T) {
+	lengthy.Test(t)
 	ctx, dir := begin(t), t.TempDir()
 	cl := ownCluster(t, filepath.Join(dir, "old"), "--witnesses", "3")
 	profile, links := cl.distantProfile(t)

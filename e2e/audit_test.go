@@ -12,11 +12,13 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/tools/audit"
 )
 
 // Calls keep coming while the leader is paused, so most wait in their client and then get a quick round.
 func TestTheAuditCountsWhatWorkersSawOfAPausedLeader(t *testing.T) {
+	lengthy.Test(t)
 	ctx := begin(t)
 	c := ownCluster(t, t.TempDir(), "--witnesses", "3", "--coordinators", "1")
 	client := open(ctx, t, c.profile())
@@ -66,6 +68,7 @@ func TestTheAuditCountsWhatWorkersSawOfAPausedLeader(t *testing.T) {
 }
 
 func TestTheAuditCountsCallsAcrossShardsAsWorkersDo(t *testing.T) {
+	lengthy.Test(t)
 	ctx := begin(t)
 	c := ownCluster(t, t.TempDir(), "--witnesses", "3", "--coordinators", "1", "--shards", "4")
 	client := open(ctx, t, c.profile())
@@ -135,6 +138,7 @@ func TestTheAuditCountsCallsAcrossShardsAsWorkersDo(t *testing.T) {
 
 // The Apply has its first shard's record and waits for the second's, when its client is cut off for longer than its lease.
 func TestTheAuditCountsAnApplyThatIsTriedAgainOnce(t *testing.T) {
+	lengthy.Test(t)
 	ctx := begin(t)
 	c := ownCluster(t, t.TempDir(), "--witnesses", "3", "--coordinators", "1", "--shards", "2")
 	profile, links := c.distantProfile(t)
@@ -174,6 +178,7 @@ func TestTheAuditCountsAnApplyThatIsTriedAgainOnce(t *testing.T) {
 
 // The look at a repeat's id often answers the call while the request for its records is still in the client.
 func TestTheAuditTakesNoAnsweredRepeatForACallThatGaveUp(t *testing.T) {
+	lengthy.Test(t)
 	ctx := begin(t)
 	c := ownCluster(t, t.TempDir(), "--witnesses", "3", "--coordinators", "1", "--shards", "3")
 	client := open(ctx, t, c.profile())
@@ -210,6 +215,7 @@ func TestTheAuditTakesNoAnsweredRepeatForACallThatGaveUp(t *testing.T) {
 }
 
 func TestTheAuditCountsEachTransferToAFeeAccountOnce(t *testing.T) {
+	lengthy.Test(t)
 	ctx := begin(t)
 	c := ownCluster(t, t.TempDir(), "--witnesses", "3", "--coordinators", "1", "--shards", "3")
 	client, fees := open(ctx, t, c.profile()), onShard(t, c, "fees", 1)

@@ -8,9 +8,11 @@ import (
 	"testing"
 
 	"github.com/lockledger/lockledger/internal/lab/bench"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 )
 
 func TestBenchInProcessesWithAKeyForEachClient(t *testing.T) {
+	lengthy.Test(t)
 	ctx, keys := begin(t), t.TempDir()
 	out, errOut, status := command(ctx, t, "bench", "--workload", "../workloads/smoke.json", "--witnesses", "3", "--processes", "2", "--keys", keys, "--json")
 	var r bench.Report
@@ -30,6 +32,7 @@ func TestBenchInProcessesWithAKeyForEachClient(t *testing.T) {
 }
 
 func TestBenchByGetAndUpdate(t *testing.T) {
+	lengthy.Test(t)
 	ctx, workload := begin(t), filepath.Join(t.TempDir(), "update.json")
 	must(t, os.WriteFile(workload, []byte(`{"calls": "update", "records": 50, "workers": 16, "clients": 2, "once": true, "redeliver": 0.2,
 		"mix": {"read": 0.5, "transfer": 0.5}, "phases": [{"seconds": 0.5, "grants_per_s": 400, "hot_waiters": 3}]}`), 0o600))

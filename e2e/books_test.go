@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/stream"
 )
 
@@ -52,6 +53,7 @@ func (r *runbook) lines(c *lockledger.Client, name string, from, to time.Time) (
 }
 
 func TestAMemberGetsItsOwnPastAndNoOthers(t *testing.T) {
+	lengthy.Test(t)
 	r := newRunbook(t, "--coordinators", "1", "--shards", "2")
 	address := r.serveBook()
 	r.run("enrol --owner @owner --role worker --out @tenant --write own/ --key " + r.keygen("tenant"))
@@ -105,6 +107,7 @@ func TestAMemberGetsItsOwnPastAndNoOthers(t *testing.T) {
 }
 
 func TestABookServesNoKeyBeyondItsCredential(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for name, end := range endsOfACredential {
 		t.Run(name, func(t *testing.T) {
@@ -129,6 +132,7 @@ func TestABookServesNoKeyBeyondItsCredential(t *testing.T) {
 }
 
 func TestAnAgentPagesAStatementWithinItsCallersPrefixes(t *testing.T) {
+	lengthy.Test(t)
 	r := newRunbook(t, "--coordinators", "1")
 	address := r.serveBook()
 	r.run("enrol --owner @owner --role worker --out @tenant --write own/ --key " + r.keygen("tenant"))

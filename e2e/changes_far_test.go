@@ -12,11 +12,13 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/netfault"
 	"github.com/lockledger/lockledger/internal/tools/agent/agentpb"
 )
 
 func TestADistantReaderMissesNoCommitThatFollowsItsCall(t *testing.T) {
+	lengthy.Test(t)
 	ctx := begin(t)
 	c := ownCluster(t, t.TempDir())
 	profile, links := c.distantProfile(t)
@@ -39,6 +41,7 @@ func TestADistantReaderMissesNoCommitThatFollowsItsCall(t *testing.T) {
 
 // A wrapper's caller has gone on by the time that its agent hears of the feed.
 func TestADistantAgentMissesNoCommitAfterTheTimeThatItIsGiven(t *testing.T) {
+	lengthy.Test(t)
 	ctx := begin(t)
 	c := ownCluster(t, t.TempDir(), "--shards", "2")
 	profile, links := c.distantProfile(t)

@@ -8,9 +8,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 )
 
 func TestTheFeedHasEveryDeleteOfALongBatch(t *testing.T) {
+	lengthy.Test(t)
 	const commits, records = 12, 16
 	ctx := begin(t)
 	c := ownCluster(t, t.TempDir())

@@ -14,6 +14,7 @@ import (
 	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/host/shell"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -40,6 +41,7 @@ func writeWithoutHome(t *testing.T, cl *cluster, name string) {
 }
 
 func TestEveryReaderOfTheFeedIsToldOfAPartialCommit(t *testing.T) {
+	lengthy.Test(t)
 	r := newRunbook(t, "--shards", "2")
 	c := open(r.ctx, t, r.profile())
 	start, err := c.Cursor(r.ctx)

@@ -13,13 +13,16 @@ import (
 	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/host/changes"
 	"github.com/lockledger/lockledger/internal/host/profiles"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 )
 
 func TestAReaderThatStartsInAnOutageMissesNoCommit(t *testing.T) {
+	lengthy.Test(t)
 	startCutOff(t, nil, func(*cluster) {})
 }
 
 func TestAReaderThatIsCutOffUntilTheWitnessesHaveRestartedMissesNoCommit(t *testing.T) {
+	lengthy.Test(t)
 	startCutOff(t, nil, func(c *cluster) {
 		c.kill(t, "witness-0", "witness-1", "witness-2")
 		c.start(t, "witness-0", "witness-1", "witness-2")
@@ -29,6 +32,7 @@ func TestAReaderThatIsCutOffUntilTheWitnessesHaveRestartedMissesNoCommit(t *test
 var allWitnesses = []string{"witness-0", "witness-1", "witness-2", "witness-3", "witness-4"}
 
 func TestAReadersStartOutlastsARestartOfEveryWitness(t *testing.T) {
+	lengthy.Test(t)
 	startCutOff(t, nil, func(c *cluster) {
 		c.kill(t, allWitnesses...)
 		c.start(t, allWitnesses...)
@@ -37,6 +41,7 @@ func TestAReadersStartOutlastsARestartOfEveryWitness(t *testing.T) {
 
 // A test cannot set the machine's clock, so it alters what the witnesses have noted of it.
 func TestAReaderGetsAGapIfNoClockSpansTheTimeSinceItsStart(t *testing.T) {
+	lengthy.Test(t)
 	startCutOff(t, lockledger.ErrGap, func(c *cluster) {
 		c.kill(t, allWitnesses...)
 		must(t, filepath.WalkDir(c.dir, func(path string, file fs.DirEntry, _ error) error {
@@ -52,6 +57,7 @@ func TestAReaderGetsAGapIfNoClockSpansTheTimeSinceItsStart(t *testing.T) {
 
 // Until they hear of a reader, witnesses keep only 8 MiB of changes.
 func TestAFirstReaderSkipsNoCommitThatIsNoLongerKept(t *testing.T) {
+	lengthy.Test(t)
 	startCutOff(t, lockledger.ErrGap, func(c *cluster) {
 		var puts []lockledger.Step
 		for n := range 16 {

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 )
 
 // printedCommit is a line of `changes --json`.
@@ -121,6 +122,7 @@ func followPayments(ctx context.Context, client *lockledger.Client, cursor strin
 }
 
 func TestTheFeedHasEveryPaymentOnceThroughFaults(t *testing.T) {
+	lengthy.Test(t)
 	ctx := begin(t)
 	c := ownCluster(t, t.TempDir(), "--shards", "3", "--witnesses", "3")
 	client, reader := open(ctx, t, c.profile(), lockledger.WithLease(time.Second)), open(ctx, t, filepath.Join(c.dir, "reader"))
@@ -167,6 +169,7 @@ func TestTheFeedHasEveryPaymentOnceThroughFaults(t *testing.T) {
 }
 
 func TestTheFeedGoesOnWhileEveryWitnessIsReplaced(t *testing.T) {
+	lengthy.Test(t)
 	r := newRunbook(t, "--shards", "2", "--coordinators", "1")
 	r.start("changes acct/ --follow --json --profile @reader --after "+r.run("changes --cursor --profile @reader"), "followed")
 	var paid atomic.Int64
@@ -188,6 +191,7 @@ func TestTheFeedGoesOnWhileEveryWitnessIsReplaced(t *testing.T) {
 }
 
 func TestChangesShowsValuesIDsAndProgress(t *testing.T) {
+	lengthy.Test(t)
 	onBoth(t, func(ctx context.Context, t *testing.T, c *cluster) {
 		client := open(ctx, t, c.profile())
 		start := strings.TrimSpace(succeed(ctx, t, "changes", "--cursor", "--profile", c.profile()))
@@ -243,6 +247,7 @@ func TestChangesRefusesACursorThatIsNotOfThisLog(t *testing.T) {
 }
 
 func TestOlderChangesComeFromTheArchiveAndNoneFromBeforeARestore(t *testing.T) {
+	lengthy.Test(t)
 	ctx, dir := begin(t), t.TempDir()
 	c := ownCluster(t, filepath.Join(dir, "old"), "--shards", "2", "--witnesses", "3")
 	client := open(ctx, t, c.profile())
@@ -294,6 +299,7 @@ func buildReverse(t *testing.T, standIn string) string {
 }
 
 func TestTheManualsProgramReversesEachCommitOnce(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	dir := buildReverse(t, "/e2e/testdata/forgetful")
 	paidTwice, err := json.Marshal([]lockledger.Commit{
@@ -320,6 +326,7 @@ func TestTheManualsProgramReversesEachCommitOnce(t *testing.T) {
 }
 
 func TestTheManualsReversalUndoesJustTheBadJobs(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	dir := buildReverse(t, "")
 	ownCluster(t, filepath.Join(dir, "cluster"), "--shards", "2", "--witnesses", "3")

@@ -9,10 +9,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/claim"
 )
 
 func TestAClaimProvesTheProvidersOutageWithoutTheLog(t *testing.T) {
+	lengthy.Test(t)
 	ctx := begin(t)
 	from := time.Now().Format(time.RFC3339)
 	c := ownCluster(t, t.TempDir(), "--witnesses", "3", "--coordinators", "2", "--shards", "2")

@@ -14,9 +14,11 @@ import (
 
 	"github.com/lockledger/lockledger"
 	drills "github.com/lockledger/lockledger/internal/lab/drill"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 )
 
 func TestProgramInAnotherModule(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	module := t.TempDir()
 	must(t, os.CopyFS(module, os.DirFS("testdata/settle")))
@@ -53,6 +55,7 @@ func TestProgramInAnotherModule(t *testing.T) {
 }
 
 func TestRunStopsWhenCutOff(t *testing.T) {
+	lengthy.Test(t)
 	ctx := begin(t)
 	profile, link := common(t).distantProfile(t)
 	name, work := fresh(), filepath.Join(t.TempDir(), "work")
@@ -80,6 +83,7 @@ func TestRunStopsWhenCutOff(t *testing.T) {
 }
 
 func TestAWaiterThatIsPausedPastItsLeaseQueuesAgain(t *testing.T) {
+	lengthy.Test(t)
 	ctx, profile, name := begin(t), common(t).profile(), fresh()
 	g := acquire(ctx, t, open(ctx, t, profile, lockledger.WithLease(time.Minute)), lockledger.Exclusive(name))
 	cmd := exec.CommandContext(ctx, binary, "run", "--profile", profile, "--lease", "3s", name, "--", "true")
@@ -159,6 +163,7 @@ func runDrill(t *testing.T, flags ...string) (counts drillCounts) {
 }
 
 func TestDrillFaults(t *testing.T) {
+	lengthy.Test(t)
 	out := t.TempDir()
 	if counts := drill(t, "--seconds", "12", "--seed", "1", "--out", out); counts.Faults == 0 {
 		t.Error("the drill made no faults")
@@ -168,12 +173,14 @@ func TestDrillFaults(t *testing.T) {
 }
 
 func TestDrillFaultsAcrossShards(t *testing.T) {
+	lengthy.Test(t)
 	drill(t, "--seconds", "10", "--seed", "2", "--shards", "2", "--witnesses", "3")
 }
 
 func TestDrillPowerCut(t *testing.T) { drill(t, "--seconds", "1", "--scenario", "restart-all") }
 
 func TestDrillOfARunningCluster(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	if counts := runDrill(t, "--seconds", "2", "--profile", sharded(t).profile()); counts.Faults != 0 {
 		t.Errorf("the drill made %d faults in a cluster that is not its own", counts.Faults)
@@ -181,6 +188,7 @@ func TestDrillOfARunningCluster(t *testing.T) {
 }
 
 func TestDrillRefusesBadInput(t *testing.T) {
+	lengthy.Test(t)
 	ctx := begin(t)
 	for hint, flags := range map[string][]string{
 		"kill-coordinator":  {"--scenario", "nonesuch"},

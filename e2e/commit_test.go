@@ -11,6 +11,7 @@ import (
 
 	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/host/profiles"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 )
 
 func TestSettingARecordTwiceWritesNothing(t *testing.T) {
@@ -30,6 +31,7 @@ func TestSettingARecordTwiceWritesNothing(t *testing.T) {
 }
 
 func TestProofShowsWhatWasWrittenAndByWhom(t *testing.T) {
+	lengthy.Test(t)
 	onBoth(t, func(ctx context.Context, t *testing.T, cl *cluster) {
 		type entry struct {
 			Record, Step, Value, Key string

@@ -15,6 +15,7 @@ import (
 	"testing"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 )
 
 const (
@@ -81,6 +82,7 @@ func churn(ctx context.Context, t *testing.T, client *lockledger.Client, acknowl
 }
 
 func TestCutsAndRestoreUnderTransfersAcrossShards(t *testing.T) {
+	lengthy.Test(t)
 	ctx, dir := begin(t), t.TempDir()
 	c := ownCluster(t, filepath.Join(dir, "old"), "--shards", "3", "--witnesses", "3")
 	accounts := []byte("name,value\n")

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 )
 
 // fillDisks makes every later write to a file fail in those nodes, as a full
@@ -34,6 +35,7 @@ func fillDisks(t *testing.T, cl *cluster, nodes ...string) (free func()) {
 }
 
 func TestDisksFill(t *testing.T) {
+	lengthy.Test(t)
 	ctx := begin(t)
 	cl := ownCluster(t, t.TempDir(), "--witnesses", "3")
 	c, name := open(ctx, t, cl.profile(), lockledger.WithLease(patience)), fresh()

@@ -10,9 +10,11 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 )
 
 func TestAnOutageJustAfterItsStartEndsNoQueuedCommand(t *testing.T) {
+	lengthy.Test(t)
 	ctx := begin(t)
 	cl := ownCluster(t, t.TempDir(), "--witnesses", "3", "--coordinators", "1")
 	c := open(ctx, t, cl.profile(), lockledger.WithLease(patience))
@@ -33,6 +35,7 @@ func TestAnOutageJustAfterItsStartEndsNoQueuedCommand(t *testing.T) {
 }
 
 func TestAnImportWaitsForALockAsLongAsItTakes(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 2*patience)
 	defer cancel()

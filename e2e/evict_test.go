@@ -17,6 +17,7 @@ import (
 	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/host/shell"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -53,6 +54,7 @@ func (c *cluster) evict(ctx context.Context, t *testing.T, id string) (stderr st
 }
 
 func TestEvictRefusesAShortIDThatFitsTwoSessionsAndTakesTheWholeID(t *testing.T) {
+	lengthy.Test(t)
 	ctx, cl, short := begin(t), common(t), wire.ShortID(rand.Uint64())
 	stuck, sound := fresh(), fresh()
 	stuckID, soundID := holdAs(t, cl, short, stuck), holdAs(t, cl, short, sound)
@@ -128,6 +130,7 @@ func startSigned(ctx context.Context, t *testing.T, cl *cluster, profile string,
 }
 
 func TestEvictEndsTheSessionsThatAClientHasUnderOtherShortIDs(t *testing.T) {
+	lengthy.Test(t)
 	ctx, cl := begin(t), ownCluster(t, t.TempDir(), "--witnesses", "3", "--coordinators", "1", "--shards", "2")
 	evict := func(id string) {
 		t.Helper()

@@ -9,10 +9,12 @@ import (
 	"testing"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 )
 
 // Nodes of 128 MiB have room for about half of these records.
 func TestNamesComeAndGoForEver(t *testing.T) {
+	lengthy.Test(t)
 	ctx := begin(t)
 	cl, err := upWith([]string{"GOMEMLIMIT=128MiB"}, t.TempDir(), "--witnesses", "3", "--retention", "1s")
 	must(t, err)
@@ -36,6 +38,7 @@ func TestNamesComeAndGoForEver(t *testing.T) {
 }
 
 func TestAForgottenRecordStartsAgainAboveItsVersion(t *testing.T) {
+	lengthy.Test(t)
 	ctx, dir := begin(t), t.TempDir()
 	cl := ownCluster(t, filepath.Join(dir, "old"), "--witnesses", "3", "--coordinators", "1", "--retention", "1s")
 	c, operator := open(ctx, t, cl.profile(), lockledger.WithLease(patience)), filepath.Join(cl.dir, "operator")

@@ -8,9 +8,11 @@ import (
 	"testing"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 )
 
 func TestAFreezeWaitsForTheLastHolderAndCanBeThawed(t *testing.T) {
+	lengthy.Test(t)
 	r := newRunbook(t, "--shards", "2")
 	client := open(r.ctx, t, r.profile())
 	held := acquire(r.ctx, t, client, lockledger.Exclusive("a"), lockledger.Exclusive("b"), lockledger.Exclusive("c"), lockledger.Exclusive("d"))
@@ -41,6 +43,7 @@ func TestAFreezeWaitsForTheLastHolderAndCanBeThawed(t *testing.T) {
 
 // The id's shard answers that the job is done, and the other shard that it is frozen. Either answer can come first.
 func TestARepeatAcrossShardsIsToldThatItIsDoneDuringAFreeze(t *testing.T) {
+	lengthy.Test(t)
 	r := newRunbook(t, "--shards", "2", "--coordinators", "1")
 	a, b := onShard(t, r.cluster, "a", 0), onShard(t, r.cluster, "b", 1)
 	client := open(r.ctx, t, r.profile())
@@ -62,6 +65,7 @@ func TestARepeatAcrossShardsIsToldThatItIsDoneDuringAFreeze(t *testing.T) {
 }
 
 func TestAMoveToMoreShardsLosesNoTransfer(t *testing.T) {
+	lengthy.Test(t)
 	r := newRunbook(t, "--shards", "2")
 	client := open(r.ctx, t, r.profile())
 	var paid atomic.Int64
@@ -93,6 +97,7 @@ func TestAMoveToMoreShardsLosesNoTransfer(t *testing.T) {
 }
 
 func TestARehearsedMoveDoesNotStopTheRealOne(t *testing.T) {
+	lengthy.Test(t)
 	r := newRunbook(t, "--coordinators", "1", "--archive-size", "0")
 	move := func(from, to string) {
 		r.ctx = deadline(t)

@@ -11,10 +11,12 @@ import (
 	"testing"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 )
 
 // Values of this size take the most beyond what they count for.
 func TestWritersWithoutEndKeepWitnessesWithinTheirMemory(t *testing.T) {
+	lengthy.Test(t)
 	const granted, size, writers = 400 << 20, 32<<10 + 1, 32
 	t.Setenv("GOMEMLIMIT", fmt.Sprint(granted))
 	ctx, cancel := context.WithTimeout(t.Context(), 5*patience)

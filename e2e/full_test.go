@@ -9,10 +9,12 @@ import (
 
 	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/host/profiles"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
 func TestAFullShardServesOnAndEmpties(t *testing.T) {
+	lengthy.Test(t)
 	ctx := begin(t)
 	cl, err := upWith([]string{"GOMEMLIMIT=80MiB"}, t.TempDir(), "--witnesses", "3", "--coordinators", "1", "--shards", "2")
 	must(t, err)

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 )
 
 func (c *cluster) gateways(t *testing.T) []string {
@@ -25,6 +26,7 @@ func (c *cluster) gateways(t *testing.T) []string {
 }
 
 func TestAClientWithNoRouteToTheNodesWorksThroughGateways(t *testing.T) {
+	lengthy.Test(t)
 	ctx := begin(t)
 	c := ownCluster(t, t.TempDir(), "--witnesses", "3", "--shards", "3", "--gateways", "2")
 	profile, network := c.distantProfile(t)
@@ -69,6 +71,7 @@ func TestAClientWithNoRouteToTheNodesWorksThroughGateways(t *testing.T) {
 }
 
 func TestAGatewayReportsItsState(t *testing.T) {
+	lengthy.Test(t)
 	ctx := begin(t)
 	c := ownCluster(t, t.TempDir(), "--witnesses", "3", "--gateways", "2", "--admin")
 	log, err := os.ReadFile(filepath.Join(c.dir, "gateway-0", "log"))
@@ -101,6 +104,7 @@ func TestAGatewayReportsItsState(t *testing.T) {
 }
 
 func TestStatusShowsAGatewayThatTheProfileCannotUse(t *testing.T) {
+	lengthy.Test(t)
 	ctx := begin(t)
 	c := ownCluster(t, t.TempDir(), "--witnesses", "3", "--gateways", "1")
 	c.kill(t, "gateway-0")
@@ -117,6 +121,7 @@ func TestStatusShowsAGatewayThatTheProfileCannotUse(t *testing.T) {
 
 // A gateway may send a node at most 8 MiB, as any client may.
 func TestAGatewayPassesOnAReplyOfOver8MiB(t *testing.T) {
+	lengthy.Test(t)
 	ctx := begin(t)
 	c := ownCluster(t, t.TempDir(), "--witnesses", "3", "--shards", "1", "--gateways", "1")
 	writer, value := open(ctx, t, c.profile()), make([]byte, 64<<10)

@@ -12,6 +12,8 @@ import (
 	"runtime/debug"
 	"strings"
 	"testing"
+
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 )
 
 func output(ctx context.Context, t *testing.T, env []string, argv ...string) string {
@@ -59,6 +61,7 @@ func demoIn(ctx context.Context, t *testing.T, binary string) *exec.Cmd {
 }
 
 func TestReleaseRunsTheDemo(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	dir := t.TempDir()
 	// No deadline: a cold build on a small machine takes as long as it takes.
@@ -104,6 +107,7 @@ func buildSettlement(t *testing.T, release string) {
 }
 
 func TestInterruptedDemoCleansUp(t *testing.T) {
+	lengthy.Test(t)
 	cmd := demoIn(begin(t), t, binary)
 	out, err := cmd.StdoutPipe()
 	must(t, err)

@@ -9,6 +9,7 @@ import (
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/host/shell"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 	"github.com/lockledger/lockledger/internal/tools/local"
@@ -19,6 +20,7 @@ import (
 // No other test runs meanwhile. The race detector's check of a copy this large cannot be interrupted, and
 // a collection that waits for it stops every goroutine that allocates, for longer than a short lease.
 func TestTheLargestProofReachesAWitnessAndIsExported(t *testing.T) {
+	lengthy.Test(t)
 	ctx := deadline(t)
 	cl, err := local.Start(ctx, t.TempDir(), local.Options{Witnesses: 3, Binary: binary})
 	must(t, err)

@@ -11,12 +11,14 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 )
 
 // shortLease keeps waits for an expiry short, yet survives a loaded machine.
 const shortLease = 2 * time.Second
 
 func TestLiveHolderOutlastsItsLease(t *testing.T) {
+	lengthy.Test(t)
 	ctx := begin(t)
 	c, name := open(ctx, t, common(t).profile(), lockledger.WithLease(shortLease)), fresh()
 	g := acquire(ctx, t, c, lockledger.Exclusive(name))
@@ -34,6 +36,7 @@ func TestLiveHolderOutlastsItsLease(t *testing.T) {
 }
 
 func TestHolderCutOffSilently(t *testing.T) {
+	lengthy.Test(t)
 	onBoth(t, func(ctx context.Context, t *testing.T, cl *cluster) {
 		profile, link := cl.distantProfile(t)
 		holder, other := open(ctx, t, profile, lockledger.WithLease(shortLease)), open(ctx, t, cl.profile())
@@ -89,6 +92,7 @@ func TestCommitWithoutAnAnswer(t *testing.T) {
 
 // Long values across shards need a reservation first. A caller that gives up before then has written nothing.
 func TestCommitThatGivesUpWhileItReserves(t *testing.T) {
+	lengthy.Test(t)
 	ctx := begin(t)
 	profile, link := sharded(t).distantProfile(t)
 	var names []string
@@ -125,6 +129,7 @@ func waitersOn(ctx context.Context, t *testing.T, name string) int {
 }
 
 func TestDeadWaitersLeaveTogether(t *testing.T) {
+	lengthy.Test(t)
 	ctx := begin(t)
 	c, name := open(ctx, t, common(t).profile()), fresh()
 	held := acquire(ctx, t, c, lockledger.Exclusive(name))

@@ -10,11 +10,13 @@ import (
 	"testing"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/liar"
 	"github.com/lockledger/lockledger/internal/tools/local"
 )
 
 func TestAWorkerRefusesAStaleValueAndAnOutsiderChecksItsEvidence(t *testing.T) {
+	lengthy.Test(t)
 	ctx, dir := begin(t), t.TempDir()
 	cl, err := local.Start(ctx, dir, local.Options{Witnesses: 3, Binary: binary, Command: liar.Command})
 	must(t, err)
@@ -78,6 +80,7 @@ func TestAWorkerRefusesAStaleValueAndAnOutsiderChecksItsEvidence(t *testing.T) {
 
 // The simulator runs every cheat; these take each way by which evidence comes about through real processes.
 func TestDrillLies(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 6*patience)
 	defer cancel()

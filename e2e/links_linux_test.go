@@ -12,13 +12,16 @@ import (
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/host/shell"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 )
 
 func TestLeakedLinksKeepAWitnessWithinItsMemory(t *testing.T) {
+	lengthy.Test(t)
 	leakLinks(t, 48<<20, func(ctx context.Context, c *lockledger.Client) { must(t, put(ctx, c, "a", "1")) })
 }
 
 func TestRecordsThatFillAWitnessAfterItsLinksHaveKeepItWithinItsMemory(t *testing.T) {
+	lengthy.Test(t)
 	leakLinks(t, 128<<20, func(ctx context.Context, c *lockledger.Client) {
 		for n := 0; ; n++ {
 			_, err := c.Apply(ctx, lockledger.Put(fmt.Sprint("record/", n), make([]byte, 16<<10)))

@@ -18,6 +18,7 @@ import (
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/host/ask"
 	"github.com/lockledger/lockledger/internal/host/profiles"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -71,6 +72,7 @@ func TestListHasAllWrittenNamesInOrderAndNoOthers(t *testing.T) {
 }
 
 func TestListMissesNothingWhileItsWitnessIsPausedBehindOrEmptied(t *testing.T) {
+	lengthy.Test(t)
 	ctx := begin(t)
 	cl := ownCluster(t, filepath.Join(t.TempDir(), "c"), "--witnesses", "3", "--coordinators", "1")
 	c := open(ctx, t, cl.profile())
@@ -98,6 +100,7 @@ func TestListMissesNothingWhileItsWitnessIsPausedBehindOrEmptied(t *testing.T) {
 }
 
 func TestAListingWaitsOutAnOutage(t *testing.T) {
+	lengthy.Test(t)
 	ctx := begin(t)
 	cl := ownCluster(t, filepath.Join(t.TempDir(), "c"), "--witnesses", "3", "--coordinators", "1")
 	c, witnesses := open(ctx, t, cl.profile()), []string{"witness-0", "witness-1", "witness-2"}

@@ -8,11 +8,13 @@ import (
 	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/core/listing"
 	"github.com/lockledger/lockledger/internal/host/profiles"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/tools/inspect"
 )
 
 // Each member stands for a command that has learned the cluster file just before the hand-over.
 func TestLocksAreListedThoughAllWitnessesHandOverMeanwhile(t *testing.T) {
+	lengthy.Test(t)
 	r := newRunbook(t, "--coordinators", "1", "--archive-size", "0")
 	acquire(r.ctx, t, open(r.ctx, t, r.path("worker")), lockledger.Exclusive("a"))
 	r.copyProfile("reader", "sampler")
@@ -31,6 +33,7 @@ func TestLocksAreListedThoughAllWitnessesHandOverMeanwhile(t *testing.T) {
 }
 
 func TestAChangeSaysThatItsNewcomerIsRevoked(t *testing.T) {
+	lengthy.Test(t)
 	r := newRunbook(t, "--coordinators", "1", "--archive-size", "0")
 	r.run("members change --owner @owner --out @first --replace witness-0=" + r.newNode("riga", 9001))
 	r.run("members submit --profile @operator --no-wait @first/order.json")

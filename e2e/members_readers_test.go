@@ -14,6 +14,7 @@ import (
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/host/ask"
 	"github.com/lockledger/lockledger/internal/host/profiles"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -65,6 +66,7 @@ func (r *runbook) archiveUpTo(value string) (history string) {
 }
 
 func TestReadersGetWhatOnlyWitnessesThatHaveLeftHave(t *testing.T) {
+	lengthy.Test(t)
 	r := newRunbook(t, "--coordinators", "1", "--archive-size", "0")
 	r.run("put --profile @worker acct/1 archived")
 	r.archiveUpTo("archived")
@@ -113,6 +115,7 @@ func TestReadersGetWhatOnlyWitnessesThatHaveLeftHave(t *testing.T) {
 }
 
 func TestAWitnessSavesTheChangesWhileItWaitsForItsSeat(t *testing.T) {
+	lengthy.Test(t)
 	r := newRunbook(t, "--coordinators", "1", "--archive-size", "0")
 	r.run("changes --profile @reader --cursor")
 	r.orderNewSites()
@@ -153,6 +156,7 @@ func (r *runbook) holdAtArchive(name, line string) func(archive string) (string,
 }
 
 func TestReadersGoOnAcrossAChangeThatComesWhileTheyRun(t *testing.T) {
+	lengthy.Test(t)
 	r := newRunbook(t, "--coordinators", "1", "--archive-size", "0")
 	r.run("put --profile @worker acct/1 archived")
 	r.archiveUpTo("archived")

@@ -17,6 +17,7 @@ import (
 
 	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/host/profiles"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 )
 
 // runbook follows docs/members.md on a cluster of its own.
@@ -113,6 +114,7 @@ func (r *runbook) awaitVersion(version uint32, dirs ...string) {
 }
 
 func TestEverythingGoesOnAcrossChangesOfTheWitnesses(t *testing.T) {
+	lengthy.Test(t)
 	r := newRunbook(t, "--shards", "2", "--coordinators", "1")
 	r.copyProfile("worker", "sleeper")
 	r.copyProfile("reader", "auditor")
@@ -171,6 +173,7 @@ func TestEverythingGoesOnAcrossChangesOfTheWitnesses(t *testing.T) {
 }
 
 func TestAnOrderCanBeWithdrawnOrRefused(t *testing.T) {
+	lengthy.Test(t)
 	r := newRunbook(t)
 	r.refuses("members change --owner @owner --out @none", "would change nothing")
 	r.refuses("members change --owner @owner --out @even --add-witness "+r.newNode("lone", 9001), "odd number")
@@ -200,6 +203,7 @@ func TestAnOrderCanBeWithdrawnOrRefused(t *testing.T) {
 }
 
 func TestTheOwnersKeyIsReplacedAndThenRetired(t *testing.T) {
+	lengthy.Test(t)
 	r := newRunbook(t)
 	r.run("put --profile @worker --proof @old.proof acct/1 1")
 	r.run("backup --profile @reader @old.backup")
@@ -246,6 +250,7 @@ func TestTheOwnersKeyIsReplacedAndThenRetired(t *testing.T) {
 }
 
 func TestAProviderThatHasVanishedIsReplaced(t *testing.T) {
+	lengthy.Test(t)
 	r := newRunbook(t, "--coordinators", "1", "--shards", "2")
 	r.run("add --profile @worker --once pay-1 acct/1 5")
 	r.kill(t, "coordinator-0")
@@ -259,6 +264,7 @@ func TestAProviderThatHasVanishedIsReplaced(t *testing.T) {
 }
 
 func TestAWitnessThatTheOwnerHasYetToRecordIsNotCalledRevoked(t *testing.T) {
+	lengthy.Test(t)
 	r := newRunbook(t, "--coordinators", "1", "--archive-size", "0")
 	r.run("members change --owner @owner --out @change --replace witness-0=" + r.newNode("riga", 9001))
 	r.run("revoke --owner @owner --out @order.json --key " + r.keygen("riga"))
@@ -267,6 +273,7 @@ func TestAWitnessThatTheOwnerHasYetToRecordIsNotCalledRevoked(t *testing.T) {
 }
 
 func TestMembersShowsWhichNodesLackACopiedFile(t *testing.T) {
+	lengthy.Test(t)
 	r := newRunbook(t, "--coordinators", "1", "--archive-size", "0")
 	r.run("tolerance --owner @owner 9ms")
 	text, err := os.ReadFile(r.path("owner/cluster.json"))

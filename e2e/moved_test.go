@@ -5,10 +5,12 @@ import (
 	"testing"
 
 	"github.com/lockledger/lockledger/internal/host/profiles"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 )
 
 // The witness listens only at its old address, and its peers dial only the new one.
 func TestAWitnessThatIsDownWhileItsAddressChanges(t *testing.T) {
+	lengthy.Test(t)
 	r := newRunbook(t)
 	address := strings.Split(r.newNode("unused", 7001), ",")[1]
 	r.kill(t, "witness-2")
@@ -22,6 +24,7 @@ func TestAWitnessThatIsDownWhileItsAddressChanges(t *testing.T) {
 }
 
 func TestANodeThatHasLeftStartsAgainAndTellsLateClients(t *testing.T) {
+	lengthy.Test(t)
 	r := newRunbook(t, "--coordinators", "1")
 	r.copyProfile("worker", "late")
 	r.orderNewSites()

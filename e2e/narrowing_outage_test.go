@@ -8,10 +8,12 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 )
 
 // In an outage that outlasts the lease, the renewal waits in the client, and a commit would leave before it.
 func TestAClientThatIsNarrowedInAnOutageCommitsNothingOutside(t *testing.T) {
+	lengthy.Test(t)
 	const lease = 2 * time.Second
 	r, enrol := withTenant(t)
 	nodes := []string{"witness-0", "witness-1", "witness-2", "coordinator-0"}

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 )
 
 func TestANarrowerCertificateBindsEveryShardThoughNobodyUsesIt(t *testing.T) {
@@ -35,6 +36,7 @@ func withTenant(t *testing.T, flags ...string) (_ *runbook, enrol string) {
 }
 
 func TestAnOperatorHandsInWhatTheOwnerCouldNot(t *testing.T) {
+	lengthy.Test(t)
 	r, enrol := withTenant(t)
 	nodes := []string{"witness-0", "witness-1", "witness-2", "coordinator-0"}
 	r.kill(t, nodes...)
@@ -53,6 +55,7 @@ func TestAnOperatorHandsInWhatTheOwnerCouldNot(t *testing.T) {
 }
 
 func TestAnIdleClientShowsItsNarrowerCertificateToEveryShard(t *testing.T) {
+	lengthy.Test(t)
 	r, enrol := withTenant(t, "--shards", "3")
 	nodes := []string{"witness-0", "witness-1", "witness-2", "coordinator-0"}
 	r.kill(t, nodes...)
@@ -63,6 +66,7 @@ func TestAnIdleClientShowsItsNarrowerCertificateToEveryShard(t *testing.T) {
 }
 
 func TestAClientShowsEveryShardANarrowingThatTheOwnersNotesDoNot(t *testing.T) {
+	lengthy.Test(t)
 	r, enrol := withTenant(t, "--shards", "3")
 	nodes := []string{"witness-0", "witness-1", "witness-2", "coordinator-0"}
 	r.kill(t, nodes...)
@@ -74,6 +78,7 @@ func TestAClientShowsEveryShardANarrowingThatTheOwnersNotesDoNot(t *testing.T) {
 }
 
 func TestEnrolHandsInANarrowingThatTheOwnersNotesDoNotShow(t *testing.T) {
+	lengthy.Test(t)
 	r, fewer := withTenant(t)
 	shorter := "enrol --role worker --out @plain --key " + r.keygen("plain")
 	r.run(shorter + " --owner @owner --expires 1h")
@@ -95,6 +100,7 @@ func wantEveryShardShown(t *testing.T, r *runbook) {
 }
 
 func TestOldNotesCanNarrowAKeyAndWidenItOnlyIfAsked(t *testing.T) {
+	lengthy.Test(t)
 	r, enrol := withTenant(t)
 	r.copyProfile("owner", "saved")
 	r.copyProfile("owner", "saved-too")
@@ -111,6 +117,7 @@ func TestOldNotesCanNarrowAKeyAndWidenItOnlyIfAsked(t *testing.T) {
 }
 
 func TestANarrowedKeyIsRenewedByAnHeirAndAfterARestore(t *testing.T) {
+	lengthy.Test(t)
 	r, enrol := withTenant(t)
 	r.run(enrol + " --owner @owner --write own/ --expires 1ms")
 	r.passToHeir("operator")

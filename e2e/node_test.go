@@ -13,6 +13,7 @@ import (
 
 	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/host/profiles"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 )
 
 // wantNoGrant asks for a free record for a second.
@@ -28,6 +29,7 @@ func wantNoGrant(ctx context.Context, t *testing.T, c *lockledger.Client) {
 
 // Whichever coordinator leads at first, one of the two rounds strikes the leader.
 func TestFailoverKeepsHoldersAndWaiters(t *testing.T) {
+	lengthy.Test(t)
 	ctx := begin(t)
 	cl := ownCluster(t, t.TempDir())
 	long := lockledger.WithLease(patience)
@@ -61,6 +63,7 @@ func TestFailoverKeepsHoldersAndWaiters(t *testing.T) {
 }
 
 func TestNothingIsGrantedWithoutAQuorum(t *testing.T) {
+	lengthy.Test(t)
 	ctx := begin(t)
 	cl := ownCluster(t, t.TempDir())
 	c, name := open(ctx, t, cl.profile()), fresh()
@@ -73,6 +76,7 @@ func TestNothingIsGrantedWithoutAQuorum(t *testing.T) {
 }
 
 func TestWitnessesAtDifferentPositions(t *testing.T) {
+	lengthy.Test(t)
 	ctx := begin(t)
 	cl := ownCluster(t, t.TempDir())
 	c, name := open(ctx, t, cl.profile()), fresh()
@@ -94,6 +98,7 @@ func TestWitnessesAtDifferentPositions(t *testing.T) {
 // Witness 2 helps to save a write and then loses its disk. With the two that
 // missed the write it would make a majority that knows nothing of it.
 func TestABareMajorityForgets(t *testing.T) {
+	lengthy.Test(t)
 	ctx := begin(t)
 	cl := ownCluster(t, t.TempDir())
 	c, name := open(ctx, t, cl.profile()), fresh()
@@ -113,6 +118,7 @@ func TestABareMajorityForgets(t *testing.T) {
 }
 
 func TestUpStopsAndReopens(t *testing.T) {
+	lengthy.Test(t)
 	ctx := begin(t)
 	dir, name := t.TempDir(), fresh()
 	cl := ownCluster(t, dir, "--witnesses", "3", "--shards", "2")

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/host/profiles"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/liar"
 	"github.com/lockledger/lockledger/internal/tools/local"
 )
@@ -17,6 +18,7 @@ import (
 // A worker is cut off in the middle of a call, another does its job, and the id lapses. The call then finds
 // that it has lost its locks. Its next attempt must not take the lapsed id for one that was never used.
 func TestACallThatStartsAgainAfterItsIDHasLapsedPaysNothing(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	const retention = time.Second
 	ctx, cancel := context.WithTimeout(t.Context(), liar.LapsesWithin(retention)+2*patience)

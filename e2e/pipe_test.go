@@ -6,9 +6,12 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 )
 
 func TestAReaderThatHasGoneEndsNeitherRunNorTheAgent(t *testing.T) {
+	lengthy.Test(t)
 	ctx, cl, name := begin(t), common(t), fresh()
 	reader, unread, err := os.Pipe()
 	must(t, err)

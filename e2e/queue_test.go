@@ -11,9 +11,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 )
 
 func TestCancelRacesTheGrant(t *testing.T) {
+	lengthy.Test(t)
 	ctx := begin(t)
 	holder, canceller := open(ctx, t, common(t).profile()), open(ctx, t, common(t).profile())
 	name, rng := fresh(), rand.New(rand.NewPCG(1, 1))
@@ -126,6 +128,7 @@ func TestOneNamePrefixesAnother(t *testing.T) {
 }
 
 func TestTwoGoroutinesOneClient(t *testing.T) {
+	lengthy.Test(t)
 	ctx := begin(t)
 	c, name := open(ctx, t, common(t).profile()), fresh()
 	first := acquire(ctx, t, c, lockledger.Exclusive(name))

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/tools/loopback"
 )
 
@@ -21,6 +22,7 @@ func snippets(t *testing.T, page, language string) (text string) {
 }
 
 func TestREADMESnippetsRun(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	dir, bin := t.TempDir(), t.TempDir()
 	// No deadline: a cold build on a small machine takes as long as it takes.
@@ -47,6 +49,7 @@ func TestREADMESnippetsRun(t *testing.T) {
 }
 
 func TestTutorialRuns(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	dir := t.TempDir()
 	_, steps, ok := strings.Cut(buildProgram(t, "../docs/tutorial.md", dir, "pay"), "lockledger up --dir cluster\n")
@@ -57,6 +60,7 @@ func TestTutorialRuns(t *testing.T) {
 }
 
 func TestTheGuideToElectingALeaderRuns(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	dir := t.TempDir()
 	runBesideCluster(t, dir, "trap 'kill -9 $ann $bo 2>/dev/null || true' EXIT\n"+buildProgram(t, "../docs/leader.md", dir, "elect"), "--witnesses", "3")
@@ -76,6 +80,7 @@ func buildProgram(t *testing.T, page, dir, name string) (steps string) {
 }
 
 func TestTheGuideToTheEndOfADayRuns(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	steps := strings.ReplaceAll(snippets(t, "../docs/books.md", "sh"), "127.0.0.1:7420", loopback.NewHost()+":7420")
 	runBesideCluster(t, t.TempDir(), "trap 'kill $keeper 2>/dev/null || true' EXIT\n"+steps, "--witnesses", "3", "--shards", "2")

@@ -8,9 +8,11 @@ import (
 	"testing"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 )
 
 func TestARestoreToACutRepeatsNoJobThatActedElsewhere(t *testing.T) {
+	lengthy.Test(t)
 	ctx, dir := begin(t), t.TempDir()
 	cl, saved := ownCluster(t, filepath.Join(dir, "old"), "--witnesses", "3", "--coordinators", "1", "--shards", "2"), filepath.Join(dir, "backup")
 	c := open(ctx, t, cl.profile(), lockledger.WithLease(patience))

@@ -6,9 +6,11 @@ import (
 	"testing"
 
 	"github.com/lockledger/lockledger/internal/host/profiles"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 )
 
 func TestRevocationsFromAnOldClusterFileLeaveACoordinator(t *testing.T) {
+	lengthy.Test(t)
 	ctx := begin(t)
 	cl := ownCluster(t, t.TempDir(), "--witnesses", "3", "--coordinators", "2")
 	operator, owner := filepath.Join(cl.dir, "operator"), filepath.Join(cl.dir, "owner")

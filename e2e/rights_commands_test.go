@@ -10,10 +10,12 @@ import (
 	"testing"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 )
 
 // A local restore has an owner's directory of its own, which must not take a confined key for a new one.
 func TestAKeyStaysConfinedAfterALocalRestore(t *testing.T) {
+	lengthy.Test(t)
 	ctx, dir := begin(t), t.TempDir()
 	path := func(name string) string { return filepath.Join(dir, name) }
 	ownCluster(t, path("old"), "--witnesses", "3", "--coordinators", "1")
@@ -50,6 +52,7 @@ func TestAnImportWithAForbiddenNameLoadsNothing(t *testing.T) {
 }
 
 func TestStatusCallsNoShardDownThatRefusesAnExpiredProfile(t *testing.T) {
+	lengthy.Test(t)
 	ctx := begin(t)
 	profile := enrolled(ctx, t, ownCluster(t, t.TempDir(), "--witnesses", "3", "--coordinators", "1"), "--expires", "1s")
 	var out, said string
@@ -63,6 +66,7 @@ func TestStatusCallsNoShardDownThatRefusesAnExpiredProfile(t *testing.T) {
 }
 
 func TestStatusCallsNoShardDownThatRefusesARevokedProfile(t *testing.T) {
+	lengthy.Test(t)
 	r := newRunbook(t, "--coordinators", "1")
 	r.run("revoke --owner @owner --out @order.json --key " + r.keygen("reader"))
 	r.run("revoke --profile @operator @order.json")
@@ -77,6 +81,7 @@ func TestStatusCallsNoShardDownThatRefusesARevokedProfile(t *testing.T) {
 }
 
 func TestAConfinedKeysPingFailsInAFreeze(t *testing.T) {
+	lengthy.Test(t)
 	r := newRunbook(t, "--coordinators", "1", "--shards", "2")
 	var own []lockledger.Shard
 	for _, prefix := range []string{"bank/", "{bank}/", strings.Repeat("b", 128)} {

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 )
 
 // Each of these takes "old/" from the key in the profile "tenant". All but the expiry are in force when they return.
@@ -138,6 +139,7 @@ func (r *runbook) passToHeir(dirs ...string) {
 }
 
 func TestNoWayToActOrReadOutlastsItsCredential(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for name, end := range endsOfACredential {
 		t.Run(name, func(t *testing.T) {
@@ -191,6 +193,7 @@ func TestNoWayToActOrReadOutlastsItsCredential(t *testing.T) {
 }
 
 func TestAClientThatMissesItsRetirementIsStillTold(t *testing.T) {
+	lengthy.Test(t)
 	r := newRunbook(t, "--coordinators", "1")
 	r.copyProfile("worker", "tenant")
 	r.passToHeir("operator")

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 )
 
 // This file is the rest of the table in rights_ends_test.go: a gateway's and an operator's credential, and a worker's across shards.
@@ -36,6 +37,7 @@ func (r *runbook) end(how, role, profile string) {
 }
 
 func TestAGatewayIsGivenNoValueOnceItsCredentialHasEnded(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, how := range []string{"expired", "revoked", "retired", "narrowed"} {
 		t.Run(how, func(t *testing.T) {
@@ -68,6 +70,7 @@ func TestAGatewayIsGivenNoValueOnceItsCredentialHasEnded(t *testing.T) {
 }
 
 func TestAnOperatorGivesNoOrderOnceItsCredentialHasEnded(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, how := range []string{"expired", "revoked", "retired"} {
 		t.Run(how, func(t *testing.T) {
@@ -93,6 +96,7 @@ func TestAnOperatorGivesNoOrderOnceItsCredentialHasEnded(t *testing.T) {
 }
 
 func TestNoTransferAcrossShardsOutlastsItsCredential(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, how := range []string{"expired", "revoked", "retired", "narrowed"} {
 		t.Run(how, func(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 )
 
 // enrolAs gives the key in a directory a certificate, and makes the key if there is none.
@@ -28,6 +29,7 @@ func lastError[T any](all func(func(T, error) bool)) (err error) {
 }
 
 func TestEachCallOutsideThePrefixesIsDeniedAndCostsNoLock(t *testing.T) {
+	lengthy.Test(t)
 	onBoth(t, func(ctx context.Context, t *testing.T, cl *cluster) {
 		profile := t.TempDir()
 		enrolAs(ctx, t, cl, "worker", profile, "--write", "tenant/", "--read", "tariff/")
@@ -59,6 +61,7 @@ func TestEachCallOutsideThePrefixesIsDeniedAndCostsNoLock(t *testing.T) {
 }
 
 func TestARunningClientTakesUpARenewedCertificate(t *testing.T) {
+	lengthy.Test(t)
 	onBoth(t, func(ctx context.Context, t *testing.T, cl *cluster) {
 		profile := t.TempDir()
 		enrolAs(ctx, t, cl, "worker", profile, "--write", "renewed/", "--expires", "1ms")
@@ -91,6 +94,7 @@ func TestARunningClientTakesUpARenewedCertificate(t *testing.T) {
 }
 
 func TestARunningGatewayTakesUpARenewedCertificate(t *testing.T) {
+	lengthy.Test(t)
 	ctx := begin(t)
 	cl := ownCluster(t, t.TempDir(), "--witnesses", "3", "--gateways", "1")
 	dir := filepath.Join(cl.dir, "gateway-0")

@@ -12,6 +12,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 )
 
 // job is a `run --once` whose command exits with the status that it reads, or succeeds when its input ends.
@@ -61,6 +63,7 @@ func (j *job) wantRecorded(ctx context.Context, t *testing.T) {
 }
 
 func TestASuccessIsRecordedAfterAnOutageLongerThanTheLease(t *testing.T) {
+	lengthy.Test(t)
 	ctx := begin(t)
 	cl := ownCluster(t, t.TempDir(), "--witnesses", "3", "--coordinators", "1")
 	j := startJob(ctx, t, cl, "interest")
@@ -73,6 +76,7 @@ func TestASuccessIsRecordedAfterAnOutageLongerThanTheLease(t *testing.T) {
 
 // The lease is so short that nothing may be awaited between the success and its commit.
 func TestASuccessIsSentWhileTheWitnessesHang(t *testing.T) {
+	lengthy.Test(t)
 	ctx := begin(t)
 	cl := ownCluster(t, t.TempDir(), "--witnesses", "3", "--coordinators", "1")
 	for ctx.Err() == nil {
@@ -95,6 +99,7 @@ func TestASuccessIsSentWhileTheWitnessesHang(t *testing.T) {
 }
 
 func TestAFailureIsRecordedInAFreezeAndAfterAnOutage(t *testing.T) {
+	lengthy.Test(t)
 	r := newRunbook(t, "--shards", "2", "--coordinators", "1")
 	ctx, cl := r.ctx, r.cluster
 	fail := func(j *job) {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/host/store"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 )
 
 var sites, providers = []string{"oslo", "rome", "bern"}, []string{"provider-1", "provider-2"}
@@ -82,6 +83,7 @@ func (r *reader) reboot() {
 }
 
 func TestRunbookOfAPowerCut(t *testing.T) {
+	lengthy.Test(t)
 	r := deployed(t, "7401")
 	r.page = "operations.md"
 	steps := strings.Split(r.block("--vouch"), "\n")
@@ -104,6 +106,7 @@ func TestRunbookOfAPowerCut(t *testing.T) {
 }
 
 func TestRunbookOfARestoreOnRealHosts(t *testing.T) {
+	lengthy.Test(t)
 	r := deployed(t, "7402")
 	enrol := r.block("keygen --dir profile")
 	r.page = "data.md"
@@ -122,6 +125,7 @@ func TestRunbookOfARestoreOnRealHosts(t *testing.T) {
 }
 
 func TestRunbookOfAChangeOfMembers(t *testing.T) {
+	lengthy.Test(t)
 	r := deployed(t, "7403")
 	r.set("KEY", r.on("keeper").enter(r.line("keygen --dir /var/lib/lockledger/archive")))
 	r.follow("public/archive", "")
@@ -136,6 +140,7 @@ func TestRunbookOfAChangeOfMembers(t *testing.T) {
 }
 
 func TestRunbooksOfTheOwner(t *testing.T) {
+	lengthy.Test(t)
 	r, c := newLocalReader(t, "members.md")
 	r.run("members change --owner @owner --out @stuck --replace witness-0=" + (&runbook{c, r.ctx, t}).newNode("riga", 1100))
 	r.follow("members withdraw", "")
@@ -143,6 +148,7 @@ func TestRunbooksOfTheOwner(t *testing.T) {
 }
 
 func TestRunbooksOfData(t *testing.T) {
+	lengthy.Test(t)
 	r, c := newLocalReader(t, "data.md")
 	must(t, os.WriteFile(r.path("accounts.csv"), regexp.MustCompile(` +\{.*`).ReplaceAll([]byte(r.block("name,value")), nil), 0o600))
 	r.follow("import --dry-run", "122550$")
@@ -163,6 +169,7 @@ func TestRunbooksOfData(t *testing.T) {
 }
 
 func TestPrintedCommandsOfDisputes(t *testing.T) {
+	lengthy.Test(t)
 	began := time.Now().UTC()
 	r, _ := newLocalReader(t, "commands.md")
 	r.swaps = []string{"2027-01-05T09:00:00Z", began.Format(time.RFC3339), "payment-7", "pay-7"}
@@ -187,6 +194,7 @@ func TestPrintedCommandsOfPermissions(t *testing.T) {
 }
 
 func TestPrintedCommandsOfUpkeep(t *testing.T) {
+	lengthy.Test(t)
 	r, _ := newLocalReader(t, "changes.md")
 	r.sh("lockledger put acct/1 before")
 	r.swaps = []string{"1204-9f3c2a71d0b4e655", found(`Cursor: (\S+)`, r.enter("exec 2>&1\n"+r.line("balances.jsonl")))[0], " --follow", ""}
@@ -206,6 +214,7 @@ func TestPrintedCommandsOfGateways(t *testing.T) {
 }
 
 func TestAnIdleArchiveFitsTheManualsFigures(t *testing.T) {
+	lengthy.Test(t)
 	r := newRunbook(t, "--coordinators", "1")
 	figures := regexp.MustCompile(`each batch (\d+) bytes plus (\d+) a witness`).FindStringSubmatch(read(t, "../docs/sizing.md"))
 	if figures == nil {

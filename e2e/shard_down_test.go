@@ -16,6 +16,7 @@ import (
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/host/patient"
 	"github.com/lockledger/lockledger/internal/host/profiles"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	clusters "github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/tools/local"
 )
@@ -43,6 +44,7 @@ func apart(t *testing.T) (_ *cluster, second []string) {
 }
 
 func TestAClientOpensWhileAShardIsDown(t *testing.T) {
+	lengthy.Test(t)
 	ctx := begin(t)
 	cl, second := apart(t)
 	cl.kill(t, second...)
@@ -52,6 +54,7 @@ func TestAClientOpensWhileAShardIsDown(t *testing.T) {
 }
 
 func TestAWaiterForADeadShardLeavesItsOtherRecordsFree(t *testing.T) {
+	lengthy.Test(t)
 	begin(t)
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
@@ -86,6 +89,7 @@ func TestAWaiterForADeadShardLeavesItsOtherRecordsFree(t *testing.T) {
 }
 
 func TestListHasATransferWhoseOtherShardWasDown(t *testing.T) {
+	lengthy.Test(t)
 	ctx := begin(t)
 	cl, second := apart(t)
 	c := open(ctx, t, cl.profile(), lockledger.WithLease(10*time.Second))
@@ -104,6 +108,7 @@ func TestListHasATransferWhoseOtherShardWasDown(t *testing.T) {
 }
 
 func TestOpenNeedsALeaderThatLives(t *testing.T) {
+	lengthy.Test(t)
 	ctx := begin(t)
 	cl := ownCluster(t, filepath.Join(t.TempDir(), "c"), "--witnesses", "3", "--coordinators", "1")
 	cl.kill(t, "coordinator-0")
@@ -117,6 +122,7 @@ func TestOpenNeedsALeaderThatLives(t *testing.T) {
 }
 
 func TestCloseEndsCallsAcrossShardsWithErrClosed(t *testing.T) {
+	lengthy.Test(t)
 	onBoth(t, func(ctx context.Context, t *testing.T, cl *cluster) {
 		member, err := profiles.LoadMember(cl.profile())
 		must(t, err)
@@ -145,6 +151,7 @@ func TestCloseEndsCallsAcrossShardsWithErrClosed(t *testing.T) {
 }
 
 func TestCommandsGiveUpSoonOnSilentWitnesses(t *testing.T) {
+	lengthy.Test(t)
 	ctx := begin(t)
 	cl := ownCluster(t, filepath.Join(t.TempDir(), "c"), "--witnesses", "3", "--coordinators", "1")
 	cl.signal(t, syscall.SIGSTOP, "witness-0", "witness-1")
@@ -167,6 +174,7 @@ func TestCommandsGiveUpSoonOnSilentWitnesses(t *testing.T) {
 
 // One call has its ticket in the shard when that dies, and the others queue behind it for the healthy record.
 func TestWaitersForADeadShardAllLetGoAtOnce(t *testing.T) {
+	lengthy.Test(t)
 	begin(t)
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
@@ -252,6 +260,7 @@ func TestWaitersForADeadShardAllLetGoAtOnce(t *testing.T) {
 
 // Each command is a new client, which would take 30 s to learn that the shard is down.
 func TestACommandWithATimeoutTakesNothingWhileOneOfItsShardsIsDown(t *testing.T) {
+	lengthy.Test(t)
 	ctx := begin(t)
 	cl, second := apart(t)
 	c, healthy, dead := open(ctx, t, cl.profile(), lockledger.WithLease(time.Minute)), onShard(t, cl, "fees", 0), onShard(t, cl, "account", 1)

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 )
 
 // memoryOf returns a line of a node's status in the kernel, in bytes.
@@ -23,6 +24,7 @@ func (c *cluster) memoryOf(t *testing.T, node, field string) (bytes int) {
 }
 
 func TestAWitnessWithALongLogStartsWithinItsMemory(t *testing.T) {
+	lengthy.Test(t)
 	const granted, logOfShard, value = 160 << 20, 100 << 20, 64 << 10
 	t.Setenv("GOMEMLIMIT", fmt.Sprint(granted))
 	ctx, cancel := context.WithTimeout(t.Context(), 5*patience)

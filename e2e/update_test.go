@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 )
 
 func plus(value []byte, amount int) []byte {
@@ -81,6 +82,7 @@ func TestUpdateStartsAgainFromWhatAnotherHasWritten(t *testing.T) {
 }
 
 func TestAGrantThatIsHeldTooLongIsLostAndThenPassesOn(t *testing.T) {
+	lengthy.Test(t)
 	onBoth(t, func(ctx context.Context, t *testing.T, cl *cluster) {
 		const most = 200 * time.Millisecond
 		c, other := open(ctx, t, cl.profile(), lockledger.WithMaxHold(most)), open(ctx, t, cl.profile())

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 )
 
 // watchUntil fails on a value that does not follow the one before, and ends at a last one.
@@ -32,6 +33,7 @@ func watchUntil(ctx context.Context, c *lockledger.Client, name string, last int
 }
 
 func TestWatchersGetTheLatestValueWhileEachWitnessDiesInTurn(t *testing.T) {
+	lengthy.Test(t)
 	ctx := begin(t)
 	c := ownCluster(t, t.TempDir(), "--witnesses", "3", "--coordinators", "1", "--shards", "2")
 	watcher, writer := open(ctx, t, c.profile()), open(ctx, t, c.profile())
@@ -79,6 +81,7 @@ func TestWatchersGetTheLatestValueWhileEachWitnessDiesInTurn(t *testing.T) {
 }
 
 func TestAWatchGivesDeletionsSkipsAheadAndEndsWithItsClient(t *testing.T) {
+	lengthy.Test(t)
 	ctx := begin(t)
 	c := ownCluster(t, t.TempDir(), "--witnesses", "3", "--coordinators", "1")
 	watcher, writer := open(ctx, t, c.profile()), open(ctx, t, c.profile())
@@ -120,6 +123,7 @@ func TestAWatchGivesDeletionsSkipsAheadAndEndsWithItsClient(t *testing.T) {
 }
 
 func TestAWatchEndsWithItsCredential(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for name, end := range endsOfACredential {
 		t.Run(name, func(t *testing.T) {

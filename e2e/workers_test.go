@@ -9,6 +9,7 @@ import (
 
 	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/host/profiles"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 )
 
 func (r *runbook) agents() lockledger.Option {
@@ -16,6 +17,7 @@ func (r *runbook) agents() lockledger.Option {
 }
 
 func TestAWorkerBehindAnAgentFollowsChangesOfTheWitnesses(t *testing.T) {
+	lengthy.Test(t)
 	r := newRunbook(t, "--shards", "2", "--coordinators", "1", "--agents", "1")
 	r.copyProfile("worker", "holder")
 	r.copyProfile("worker", "sleeper")
@@ -48,6 +50,7 @@ func TestAWorkerBehindAnAgentFollowsChangesOfTheWitnesses(t *testing.T) {
 }
 
 func TestAWorkerFindsAnAgentThatANewOwnerHasEnrolled(t *testing.T) {
+	lengthy.Test(t)
 	r := newRunbook(t, "--coordinators", "1")
 	r.copyProfile("worker", "sleeper")
 	r.keygen("heir")
@@ -61,6 +64,7 @@ func TestAWorkerFindsAnAgentThatANewOwnerHasEnrolled(t *testing.T) {
 }
 
 func TestARevokedWorkerIsDeniedBehindAnAgent(t *testing.T) {
+	lengthy.Test(t)
 	r := newRunbook(t, "--coordinators", "1", "--agents", "2")
 	worker := open(r.ctx, t, r.path("worker"), r.agents())
 	key, err := profiles.LoadKey(r.path("worker"))

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/tools/local"
 )
 
@@ -24,6 +25,7 @@ func startSmallCluster(t *testing.T) string {
 }
 
 func TestTheJobIsItsWholeProcessTree(t *testing.T) {
+	lengthy.Test(t)
 	profile := startSmallCluster(t)
 	// The script prints run's status, the job's report, "done" if a repeat was skipped, and each kind of message.
 	// In a command, `gone $$` returns once the guard has reaped it, and `awaited` once run has said that it waits.

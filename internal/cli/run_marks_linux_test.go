@@ -6,9 +6,11 @@ import (
 	"testing"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 )
 
 func TestAJobThatMayHaveRunWaitsForAPerson(t *testing.T) {
+	lengthy.Test(t)
 	profile := startSmallCluster(t)
 	// `try COMMAND FLAGS` prints "ran" or "repeated" if the job starts, and then run's status. In COMMAND, $RUN is run itself.
 	// `behind COMMAND` runs a command once the paused run has lost its lock.

@@ -17,6 +17,7 @@ import (
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/host/ask"
 	"github.com/lockledger/lockledger/internal/host/profiles"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 	"github.com/lockledger/lockledger/internal/tools/local"
 )
@@ -39,6 +40,7 @@ func heedSignals() {
 
 // TestScripts runs each transcript in testdata.
 func TestScripts(t *testing.T) {
+	lengthy.Test(t)
 	heedSignals()
 	testscript.Run(t, testscript.Params{
 		Dir: "testdata",

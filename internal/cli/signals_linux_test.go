@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/tools/local"
 )
 
@@ -88,6 +89,7 @@ func signalEach(pids []int, s syscall.Signal) {
 }
 
 func TestSignals(t *testing.T) {
+	lengthy.Test(t)
 	heedSignals()
 	c, err := local.Start(t.Context(), filepath.Join(t.TempDir(), "d"), local.Options{Witnesses: 3, Coordinators: 1})
 	if err != nil {

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/alecthomas/kong"
+
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 )
 
 // everyValue yields each flag and argument of each command, with the words that select the command.
@@ -77,6 +79,7 @@ func parseValues(args ...string) error {
 }
 
 func TestNoFlagOfAnyCommandTakesAnEmptyValueForNone(t *testing.T) {
+	lengthy.Test(t)
 	everyValue(t, func(words []string, v *kong.Value) {
 		if v.Flag == nil {
 			return

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -23,6 +24,7 @@ func changeRetention(t *testing.T, l *lt.Log, d time.Duration) {
 }
 
 func TestAnotherRetentionRefusesNoNewUndatedJob(t *testing.T) {
+	lengthy.Test(t)
 	for _, retentions := range [][]time.Duration{{40 * time.Second, time.Hour}, {time.Hour, 40 * time.Second}, {40 * time.Second, time.Hour, 2 * time.Hour}} {
 		l := logWithRetention(t, retentions[0])
 		busyFor(l, 40)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	"github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -65,6 +66,7 @@ func (w *world) pad() {
 }
 
 func TestSnapshotUnderChangeLoadsToTheSameLedger(t *testing.T) {
+	lengthy.Test(t)
 	eachWorld(t, *seeds, func(w *world) {
 		w.pad()
 		for range 6 {
@@ -112,6 +114,7 @@ func TestSnapshotUnderChangeLoadsToTheSameLedger(t *testing.T) {
 }
 
 func TestSharesLoadToTheSameLedgerInAnyOrder(t *testing.T) {
+	lengthy.Test(t)
 	eachWorld(t, *seeds, func(w *world) {
 		w.pad()
 		for !w.oneIn(20) {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -18,6 +19,7 @@ import (
 
 // No root shows a drop or a charge, so two nodes could differ in those for many batches before one refused the other's.
 func TestExpressStepsChangeNothingThatARootLeavesOut(t *testing.T) {
+	lengthy.Test(t)
 	drops := 0
 	for seed := range 4 * *seeds {
 		l := logNearLimits(t, seed)

@@ -12,6 +12,7 @@ import (
 	"github.com/lockledger/lockledger/internal/base/nameset"
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -148,6 +149,7 @@ func plainResult(r *ledger.Result) ledger.Result {
 }
 
 func TestExpressStepsChangeNoResultUndoSnapshotOrIndex(t *testing.T) {
+	lengthy.Test(t)
 	for seed := range *seeds {
 		g := newThrong(t, seed)
 		many, others := g.Ledger, followers(g.File, 1)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -26,6 +27,7 @@ func busyFor(l *lt.Log, seconds int) {
 
 // The call began just as the id's retention ended, and its request arrives at every later moment.
 func TestAnUndatedRepeatIsNeverPaidHoweverLongItWaits(t *testing.T) {
+	lengthy.Test(t)
 	l := onceLogUnder(t, 3)
 	pay(t, l, "a", waited(l, 0), "applied")
 	busyFor(l, 40)

@@ -11,6 +11,7 @@ import (
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
 	"github.com/lockledger/lockledger/internal/host/changes"
 	"github.com/lockledger/lockledger/internal/host/changes/changestest"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/feed"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
@@ -208,6 +209,7 @@ func TestEachTransferComesOnceAndEachCursorBetweenBatchesIsACut(t *testing.T) {
 }
 
 func TestARogueWorkerHidesNoWriteAndStopsNoReader(t *testing.T) {
+	lengthy.Test(t)
 	for seed := range uint64(30) {
 		b := newBank(t, seed)
 		b.run(true)

@@ -8,9 +8,11 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/host/node"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 )
 
 func TestTheWordCoversTheShardsThatAreWhole(t *testing.T) {
+	lengthy.Test(t)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	c := startWithAdmin(ctx, t, 1)

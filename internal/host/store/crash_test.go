@@ -8,11 +8,13 @@ import (
 	"testing"
 
 	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 )
 
 var seeds = flag.Uint64("seeds", 100, "how many seeds the fault tests run")
 
 func TestCrashAtEveryStep(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for seed := range *seeds / 20 {
 		for steps, faulted := 0, true; faulted; steps++ {
@@ -56,6 +58,7 @@ func (w *world) stop() {
 }
 
 func TestFaultAfterFault(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for seed := range *seeds {
 		w := newWorld(t, seed)

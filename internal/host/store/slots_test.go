@@ -10,6 +10,7 @@ import (
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/host/store/memfs"
 	"github.com/lockledger/lockledger/internal/host/store/vfs"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 )
 
 const sectorSize = 512
@@ -110,6 +111,7 @@ func (w *world) damages(name string, end int64, visit func(what string)) {
 
 // The power fails during a write, and again at each step of the start that follows.
 func TestEveryPowerCutOfAWriteOpens(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for seed := range *seeds / 25 {
 		w, syncedEnd := slotted(t, seed)

@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 )
 
 const (
@@ -109,6 +111,7 @@ func (w *world) work() {
 }
 
 func TestAnOverloadedWorkerKeepsItsGoodputAndItsRenewals(t *testing.T) {
+	lengthy.Test(t)
 	for _, has := range []time.Duration{250 * time.Millisecond, 5 * time.Second} {
 		for _, times := range []int{3, 10} {
 			t.Run(fmt.Sprint(times, " times with ", has), func(t *testing.T) {

@@ -67,6 +67,7 @@ func eachRulesTwoCluster(t *testing.T, test func(t *testing.T, dir string, file 
 }
 
 func TestRules2NodesLoadWhatTheyHad(t *testing.T) {
+	lengthy.Test(t)
 	eachRulesTwoCluster(t, func(t *testing.T, dir string, file *cluster.File) {
 		want := decode[map[string]string](string(read(dir + ".nodes.json")))
 		for _, n := range file.Nodes() {
@@ -190,6 +191,7 @@ func TestRules2BackupIsRestored(t *testing.T) {
 
 // Twelve transfers came between the backup and the end of the archive.
 func TestRules2ArchiveLeadsOnFromTheBackup(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	root := unpackClusters(t, rulesTwo)
 	dir, file := adopt(filepath.Join(root, "stopped"))

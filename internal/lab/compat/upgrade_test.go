@@ -229,6 +229,7 @@ func TestSitesUpgradeApartAndTheClusterGoesOn(t *testing.T) {
 }
 
 func TestAMajorityIsEnoughOnlyOnTheOperatorsWord(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	k := newKilled(t)
 	_, err := k.convert(t, nil, "witness-0", "witness-2")

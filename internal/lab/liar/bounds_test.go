@@ -97,6 +97,7 @@ func (w *world) checkpointSize(t *testing.T, n *sim.Node) (size int) {
 }
 
 func TestWorkerInACrashLoopIsServedAtOnceAndLeavesLittle(t *testing.T) {
+	lengthy.Test(t)
 	w := newWorld(t, sim.Config{})
 	worker := w.client(wire.MaxLease)
 	w.fill(ask(worker, sim.Exclusive, wire.EarlierMaxRecords, fullPerCommit))
@@ -204,6 +205,7 @@ func TestACrashLoopOfTransfersNeverUsesUpItsKeysSessions(t *testing.T) {
 }
 
 func TestAnIdleGuestsNextApplyHasAKnownOutcome(t *testing.T) {
+	lengthy.Test(t)
 	w := newWorld(t, sim.Config{})
 	w.File.Limits = func(uint16, uint64) cluster.Limits {
 		return cluster.Limits{Sessions: 2, Tickets: 1 << 20, Bytes: 1 << 20, Unread: 1 << 20, Silence: 3 * time.Second}

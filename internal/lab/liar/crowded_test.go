@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core/session"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
@@ -43,6 +44,7 @@ func (w *world) crowd(like *sim.Client, n int, call func(*sim.Client, int) *sim.
 }
 
 func TestACallThatFindsNoRoomIsDeniedAndLeavesNothing(t *testing.T) {
+	lengthy.Test(t)
 	w := fewSessions(t, 16)
 	other, saved, denied := w.client(0), 0, 0
 	calls := w.crowd(w.client(time.Minute), 150, func(c *sim.Client, i int) *sim.Call {

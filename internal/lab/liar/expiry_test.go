@@ -47,6 +47,7 @@ func TestAnExpiryThatTakesManyBatchesIsNotHeldAgainstTheLeader(t *testing.T) {
 }
 
 func TestAWorkerThatReturnsHalfExpiredReleasesTheRest(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	const tickets = 40_000
 	w := newWorld(t, sim.Config{Witnesses: 3})

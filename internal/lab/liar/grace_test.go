@@ -178,6 +178,7 @@ func TestAKeyThatOnlyRelaysSlowsNobodyAndBlamesNobody(t *testing.T) {
 }
 
 func TestWritesAreSeldomOffered(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	w := newWorld(t, sim.Config{Latency: 100 * us, Work: 100 * us})
 	writer := w.client(0)

@@ -171,6 +171,7 @@ func (h *hoarder) Step() time.Duration {
 
 // A job is posted at the end of an outage that is longer than its id is kept, and again once the log's age has caught up.
 func TestHoardedCertificatesLapseNoOnceID(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	w, h := &world{World: sim.New(sim.Config{Coordinators: 1, CheckpointAfter: 1 << 30}), t: t}, new(hoarder)
 	w.File.Retention, w.Coordinators[0].Load = 30*time.Second, h.load

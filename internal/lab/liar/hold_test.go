@@ -138,6 +138,7 @@ func TestHoldingWritesStallsEveryReplyAndIsRecorded(t *testing.T) {
 }
 
 func TestAFeignedSlowLinkGainsNothing(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	w := newWorld(t, sim.Config{})
 	leader, victim := w.Leader(0), w.pickOn("feign-slow-link", 200*ms)
@@ -153,6 +154,7 @@ func TestAFeignedSlowLinkGainsNothing(t *testing.T) {
 
 // The write is stamped and undone, and the successor does not want it either.
 func TestAFailoverLosesAWriteNoProtection(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	w := newWorld(t, sim.Config{Witnesses: 5, Coordinators: 3})
 	writer, leader := w.client(0), w.Leader(0)
@@ -310,6 +312,7 @@ func TestBadDaysCostAnHonestLeaderNothing(t *testing.T) {
 
 // Large frames with early send times must not crowd out one that holds batches.
 func TestOneWorkersLargeRelaysCostAnHonestLeaderNothing(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	w := newWorld(t, sim.Config{})
 	w.delay(80*ms, sim.From(w.Witnesses...), sim.To(w.Coordinators...))
@@ -345,6 +348,7 @@ func TestOneWorkersLargeRelaysCostAnHonestLeaderNothing(t *testing.T) {
 }
 
 func TestAFastClockAndASlowLeaderCostNoEpoch(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	w := newWorld(t, sim.Config{})
 	epoch := w.Certified(0).Epoch
@@ -380,6 +384,7 @@ func TestALeaderThatIsCutOffFromTheClientsIsReplaced(t *testing.T) {
 }
 
 func TestOneClientThatIsCutOffIsServedAndCostsNoEpoch(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	w := newWorld(t, sim.Config{})
 	w.contend(20 * ms)
@@ -552,6 +557,7 @@ func TestAReceiptShowsHowFarItWasOvertakenOrThatItIsUnknown(t *testing.T) {
 }
 
 func TestHeldBatchesShowInTheWitnessesStatus(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	w := newWorld(t, sim.Config{Coordinators: 1}) // or the cheat is replaced first
 	w.busy(1)
@@ -676,6 +682,7 @@ func claims(claim func(string) wire.Claim, from, n int) (all []wire.Claim) {
 // The links of the writer and of the witnesses to the leader take 120 ms, so the witnesses see just what they would of a leader
 // that holds every write for as long and feigns such links.
 func TestSlowLinksThatLetReadsOvertakeCostAnHonestLeaderNoEpoch(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	w := newWorld(t, sim.Config{})
 	writer, leader, epoch := w.busy(1)[0], w.Leader(0), w.Certified(0).Epoch

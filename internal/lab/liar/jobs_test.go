@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core/session"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/liar"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
@@ -90,6 +91,7 @@ func TestAnApplyThatIsHeldBackOrCensoredIsRecordedLikeAnyWrite(t *testing.T) {
 
 // Any reader can make an Apply wait. The window must run from its call, and not from the last batch that its client happened to see.
 func TestAShortWaitDoesNotMakeAnIdleClientsApplyLate(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	w := newWorld(t, sim.Config{Witnesses: 3})
 	idle, reader := w.client(0), w.clientOf(w.Keys().Reader)
@@ -108,6 +110,7 @@ func TestAShortWaitDoesNotMakeAnIdleClientsApplyLate(t *testing.T) {
 }
 
 func TestAnIdleClientsApplyKeepsItsPlace(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	w := newWorld(t, sim.Config{Witnesses: 3})
 	idle, reader := w.client(0), w.clientOf(w.Keys().Reader)

@@ -165,6 +165,7 @@ func startOpener(w *sim.World, padding []wire.Notice) *opener {
 
 // New-view batches are exempt from the limit on unsettled batches, and no checkpoint can pass them.
 func TestPaddedNewViewsStayOutOfTheLog(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	w := sim.New(sim.Config{Coordinators: 1, CheckpointAfter: 1 << 20})
 	notice := wire.Notice{Silent: make([]wire.Silent, 1000)}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/lab/knownbug"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -45,6 +46,7 @@ func TestSlowRoundsLetNoReadPassWritesThatWaitForTheWindow(t *testing.T) {
 }
 
 func TestALeaderAndAStandbyThatReadSlowlyStallNoSmallWrite(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	w := newWorld(t, sim.Config{Witnesses: 5})
 	writer := w.client(0)

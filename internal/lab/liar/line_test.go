@@ -73,6 +73,7 @@ func TestAQueueOfSecondsDelaysOnlyTheReadsOfItsRecords(t *testing.T) {
 }
 
 func TestALeaderThatIgnoresTheHorizonIsReplacedAndPassesNoWrite(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	w := newWorld(t, sim.Config{Witnesses: 5, Latency: 20 * ms})
 	reader, leader := w.client(0), w.Leader(0)
@@ -97,6 +98,7 @@ func TestALeaderThatIgnoresTheHorizonIsReplacedAndPassesNoWrite(t *testing.T) {
 
 // Each queue writes the others' records, with dates that rise or fall by seconds.
 func TestFalseDatesJamNoQueue(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	w := newWorld(t, sim.Config{Witnesses: 5, Latency: 20 * ms})
 	epoch := w.Certified(0).Epoch

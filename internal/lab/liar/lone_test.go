@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -12,6 +13,7 @@ import (
 
 // No timer of the rule depends on earlier rounds, or on other work in the shard.
 func TestSlowRoundsDoNotPutOffEvidence(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, slow := range []time.Duration{0, 300 * ms, 550 * ms} {
 		w := newWorld(t, sim.Config{Witnesses: 5})
@@ -37,6 +39,7 @@ func TestSlowRoundsDoNotPutOffEvidence(t *testing.T) {
 }
 
 func TestSlowAnswersHelpNoLeaderToStarveAHolder(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, lease := range []time.Duration{3 * time.Second, 5 * time.Second} {
 		w := newWorld(t, sim.Config{Witnesses: 5})
@@ -60,6 +63,7 @@ func TestSlowAnswersHelpNoLeaderToStarveAHolder(t *testing.T) {
 }
 
 func TestSlowAnswersExcuseNoLeaderThatIsCutOff(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	const limit = 2 * time.Second
 	for _, rounds := range []int{1, 3} {

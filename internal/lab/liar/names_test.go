@@ -78,11 +78,13 @@ func TestSmallWritesThatFillTheLinksCostNoEpoch(t *testing.T) {
 
 // All that a coordinator receives shares one line, which is too thin even for the clients' own copies.
 func TestSmallWritesThatOverloadOneSharedLineCostNoEpoch(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	overloadOneLine(t, newWorld(t, sim.Config{Witnesses: 5}))
 }
 
 func TestCarriedWritesThatOverloadOneSharedLineCostNoEpoch(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	w := newWorld(t, sim.Config{Witnesses: 5})
 	w.gateways(2)
@@ -161,6 +163,7 @@ func TestANameThatItsReceiverLacksCostsAnHonestLeaderNothing(t *testing.T) {
 }
 
 func TestALeaderThatIgnoresNamesIsRecordedAndReplaced(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	w := newWorld(t, sim.Config{})
 	victim, leader := w.client(time.Minute), w.Leader(0)

@@ -96,6 +96,7 @@ func TestWitnessesThatWereOutOfReachAccuseNobody(t *testing.T) {
 
 // Batches queue on its link from the leader, while the clients' relays pass them. Its peers' news may pass too, or be late and then lost.
 func TestAWitnessOnAThinLinkAccusesNobody(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, badNews := range []bool{false, true} {
 		w := newWorld(t, sim.Config{})
@@ -122,6 +123,7 @@ func TestAWitnessOnAThinLinkAccusesNobody(t *testing.T) {
 
 // A whole pipeline of batches is certified seconds late. Then the witnesses hold the next for a write that has just missed it.
 func TestAPausedMajorityDoesNotMakeTheLeaderSitOnOffers(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	w := newWorld(t, sim.Config{})
 	w.busy(4)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -46,6 +47,7 @@ func TestALeaderGainsNoTimeByReadingMoreSlowlyThanAStandby(t *testing.T) {
 }
 
 func TestAStandbyOnAThinLinkSeldomFetchesALargeFrame(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	w := newWorld(t, sim.Config{Witnesses: 5})
 	w.Run(300 * ms)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core/session"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -33,6 +34,7 @@ func crowdedHome(t *testing.T) (w *sim.World, c *sim.Client, calls []*sim.Call, 
 }
 
 func TestCommitsWaitForRoomAtTheirHome(t *testing.T) {
+	lengthy.Test(t)
 	_, _, calls, value := crowdedHome(t)
 	for _, call := range calls {
 		call.Commit("new", value)
@@ -45,6 +47,7 @@ func TestCommitsWaitForRoomAtTheirHome(t *testing.T) {
 }
 
 func TestCommitsThatWaitForAFailedShardFreeTheirHome(t *testing.T) {
+	lengthy.Test(t)
 	w, c, calls, value := crowdedHome(t)
 	w.Drop(func(p *sim.Packet) bool { return p.Shard == 1 })
 	for _, call := range calls {

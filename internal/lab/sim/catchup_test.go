@@ -291,6 +291,7 @@ func TestKilledWitnessResumesOnlyOnceItHasReplayedACurrentLog(t *testing.T) {
 }
 
 func TestAfterAPowerLossACoordinatorCatchesUpWhileTheWitnessesLoad(t *testing.T) {
+	lengthy.Test(t)
 	for _, seed := range []uint64{0, 9, 19, 24, 137} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { catchUpWhileTheWitnessesLoad(t, seed) })
 	}

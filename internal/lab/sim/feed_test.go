@@ -133,6 +133,7 @@ func TestABatchOfSeveralPagesComesWholeFromAnyWitnesses(t *testing.T) {
 
 // Workers with the longest lease die at every moment of a transfer.
 func TestADeadWorkersLeaseHoldsUpNoLaterCommit(t *testing.T) {
+	lengthy.Test(t)
 	w := start(t, sim.Config{Shards: 2})
 	f, acknowledged := w.AddFeedReader(), 0
 	for i := range 60 {

@@ -103,6 +103,7 @@ func (w *carried) deny(g *sim.Node, old *wire.Welcome, why wire.Answer) {
 }
 
 func TestARevokedGatewayEndsNoSessionAndIsGivenNoRequest(t *testing.T) {
+	lengthy.Test(t)
 	for _, why := range []wire.Answer{wire.NotOpen, wire.Denied, wire.Reused, wire.Overloaded} {
 		t.Run(fmt.Sprint(why), func(t *testing.T) {
 			w := startCarried(t, 3)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/lab/knownbug"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -64,6 +65,7 @@ func TestALargeReplyDelaysNoOtherWorker(t *testing.T) {
 
 // Each reply takes 2 s of the thin link, which is longer than any wait for a gateway and than the others' lease.
 func TestLargeRepliesCrossAGatewayOnceAndCostNoLock(t *testing.T) {
+	lengthy.Test(t)
 	const bandwidth = 1 << 20
 	for name, slow := range map[string]func(*carried) []*sim.Node{
 		"to the gateways": func(w *carried) []*sim.Node { return w.Servers() },

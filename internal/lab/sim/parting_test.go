@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core/session"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -45,6 +46,7 @@ func TestAClientThatClosesInAnOutageLeavesNoLock(t *testing.T) {
 }
 
 func TestAClientThatClosesInABusyOutageLeavesNoLock(t *testing.T) {
+	lengthy.Test(t)
 	w := start(t, sim.Config{})
 	c := w.AddClient(cluster.Worker, 5*time.Minute)
 	hold(t, c, []string{"held"})

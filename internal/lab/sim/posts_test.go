@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 )
 
 func TestRandomRunsWithPosts(t *testing.T) {
+	lengthy.Test(t)
 	for _, n := range []uint64{0, 1, sim.FeedSeeds + 2} {
 		t.Run(fmt.Sprint(sim.AcrossSeeds+sim.PostSeeds+n), func(t *testing.T) {
 			t.Parallel()

@@ -138,6 +138,7 @@ func TestGaps(t *testing.T) {
 }
 
 func TestAVouchAfterAnOutageOfHalfALease(t *testing.T) {
+	lengthy.Test(t)
 	for seed := range uint64(2) {
 		w := start(t, sim.Config{Seed: seed, Witnesses: 5})
 		s := newSteady(w)

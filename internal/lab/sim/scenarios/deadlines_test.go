@@ -33,6 +33,7 @@ func TestACallWithANearDeadlineKeepsItsTurnAfterSlowRounds(t *testing.T) {
 }
 
 func TestNoCallIsRefusedForAnOutageThatItOutlasts(t *testing.T) {
+	lengthy.Test(t)
 	for _, outage := range []time.Duration{100 * time.Millisecond, 400 * time.Millisecond, 2 * time.Second} {
 		t.Run(outage.String(), func(t *testing.T) {
 			w := newWorld(t, sim.Config{})

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 )
@@ -12,6 +13,7 @@ import (
 // This is TestMassExpiry of e2e, where a test cannot say how long its own process will be kept from running.
 // The heir has the default lease, and is paused for half of it: as it asks, before the expiry, or as the grants come.
 func TestAStarvedHeirOfAMassExpiryKeepsItsLock(t *testing.T) {
+	lengthy.Test(t)
 	const lease, clients, each = 5 * time.Second, 10, 300
 	for _, pauseAt := range []time.Duration{time.Millisecond, 2500 * time.Millisecond, 4500 * time.Millisecond} {
 		t.Run(pauseAt.String(), func(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -50,6 +51,7 @@ func TestALeaderHangsInTheMiddleOfAChange(t *testing.T) {
 
 // The quick test for a hung leader needs an epoch that has worked for a second, and a deaf witness leaves no pre-vote to spare.
 func TestANewLeaderHangsInAChangeWhileAWitnessIsDeaf(t *testing.T) {
+	lengthy.Test(t)
 	for name, step := range changeSteps {
 		for deaf := range 3 {
 			for _, after := range []time.Duration{0, 2 * time.Millisecond, 25 * time.Millisecond} {

@@ -177,6 +177,7 @@ func TestAProviderCannotBlockItsReplacement(t *testing.T) {
 }
 
 func TestATransferIsFinishedWhileOneShardWaitsForItsNewcomer(t *testing.T) {
+	lengthy.Test(t)
 	for name, change := range map[string]struct{ to, deaf []int }{
 		"one witness is new":            {to: []int{0, 1, 3}, deaf: []int{3}},
 		"all are new":                   {to: []int{3, 4, 5}},

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core/session"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -72,6 +73,7 @@ func TestARenewalDuringAnOutageKeepsTheLock(t *testing.T) {
 
 // As above, but the holder has another call under way.
 func TestARenewalDuringAnOutageKeepsABusyClientsLock(t *testing.T) {
+	lengthy.Test(t)
 	for _, call := range []string{"waits for another lock", "has a call in flight", "has a commit in flight"} {
 		t.Run(call, func(t *testing.T) {
 			w := newWorld(t, sim.Config{})

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/core/span"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/job"
@@ -120,6 +121,7 @@ func TestAFeeAccountPassesAnyNumberOfTransfersInTwoRounds(t *testing.T) {
 
 // Each worker's first parcels are lost too, so the shards must ask again.
 func TestAWorkerDiesAtEveryMomentOfAPost(t *testing.T) {
+	lengthy.Test(t)
 	withEachHome(t, func(p *posting, home uint16) {
 		seen := map[string]bool{}
 		for after := time.Duration(0); !seen["acknowledged"]; after += time.Millisecond {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/lab/knownbug"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -140,6 +141,7 @@ func TestAClientThatReachesOnlyAMinorityLosesItsLocksAndPlaces(t *testing.T) {
 
 // The client reaches two witnesses of three, of which one is cut off from the shard. So it gets respites, but no certificate.
 func TestRespitesKeepNoLockThatWasReleased(t *testing.T) {
+	lengthy.Test(t)
 	for _, name := range []string{"alone", "beside another"} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, sim.Config{})
@@ -293,6 +295,7 @@ func TestAWitnessThatMissedALongOutageGivesRespitesAgain(t *testing.T) {
 
 // The second witness gives a respite and then notice, which the leader keeps. It must not seem to have been merely away.
 func TestANoticeOutlivesItsWitness(t *testing.T) {
+	lengthy.Test(t)
 	for name, restart := range map[string]func(*sim.Node){"running": func(*sim.Node) {}, "restart": (*sim.Node).Restart, "reboot": (*sim.Node).Reboot} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, sim.Config{})

@@ -232,6 +232,7 @@ func TestAClockThatIsAheadEndsNoCertificate(t *testing.T) {
 }
 
 func TestALockOutsideNarrowerPrefixesTakesNoOtherWithIt(t *testing.T) {
+	lengthy.Test(t)
 	for _, shards := range []int{1, 2} {
 		t.Run(fmt.Sprint(shards, " shards"), func(t *testing.T) {
 			w := newWorld(t, sim.Config{Shards: shards})

@@ -176,6 +176,7 @@ func TestUnservedSecondsAreNeverMoreThanTheProvidersOwnOutage(t *testing.T) {
 }
 
 func TestAnOutageIsCountedToWithinASecond(t *testing.T) {
+	lengthy.Test(t)
 	const ms = time.Millisecond
 	for _, outage := range []time.Duration{700 * ms, 1100 * ms, 1390 * ms, 2050 * ms, 10000 * ms, 10900 * ms} {
 		for _, into := range []time.Duration{50 * ms, 520 * ms, 990 * ms} {
