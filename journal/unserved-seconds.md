@@ -75,6 +75,9 @@ The missing 0.4 s is the margin after the last countersignature.
 I had guessed that an outage's end needs no margin, since some witness of any majority signs before a certificate exists. Once the random test checked each millisecond, five of its six runs failed.
 A new epoch opens with an empty batch, 10 to 20 ms before the waiting frames are served, and witnesses called that time unserved. Such a batch now counts if service follows within 0.4 s.
 
+**The floor of a second is not sharp.** One random run counted 569 ms of a gap of 977 ms. All of that time was unserved. But one witness had missed the last batches before the gap, and another signed 32 ms late after it, so both saw over a second.
+A floor of 1.4 s at each witness would rule that out, and would count a gap of 1.3 s as nothing, which is wrong by more than a second. So the floor stays, and the manual says so.
+
 ## What stays open
 
 A witness that has rebooted regains good standing only in a new epoch. So if most reboot during an outage, the provider is not charged for the rest of it.
