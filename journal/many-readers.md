@@ -9,9 +9,12 @@
 | A list of prefixes at the witness, as for `Watch` | The feed would no longer be free of state, and a client would still need a merge for each cursor. |
 | **Pace the readers, and make an answer cheap** | Built. It needs no new message, and holds however the readers are spread. |
 
-**Pacing.** After each answer a witness rests for a millisecond, and 2 ns for each byte that it has read, decoded or sent. A reader who waits gets more batches at once. A few readers never wait, since 200 ms of rest can be taken beforehand.
+**Pacing.** After each answer a witness rests for a millisecond, and for 1 ns a byte that it has read, 8 ns a byte decoded and 2 ns a byte sent. A reader who waits gets more batches at once. A few readers never wait, since 200 ms of rest can be taken beforehand.
 
 **The sieve.** Each recent batch is read once, into its sorted names and what a reader of none of them would get. Most batches then cost a narrow reader one search and a copy of 28 bytes.
 
 **A wrong guess.** I took those two for enough. But an answer had at most one page, and the main job fills seven a second. So 200 readers of one witness, with five turns a second each, would have fallen behind for good.
-An answer now goes on through up to 16 pages while it is short. The pages that were last read from the disk are kept, since readers fall behind together.
+An answer now goes on through up to 8 pages while it is short. The pages that were last read from the disk are kept, since readers fall behind together.
+
+**A second one.** The first paced build gained nothing that a run could show, and its readers never caught up after an import. A crowd that was behind had spread over more pages than the sieve held, so each reader decoded them again.
+The sieve now goes by batch, with names packed tightly, and all answers go about equally far. So the crowd stays together, and its first reader sifts for all.

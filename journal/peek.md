@@ -28,9 +28,10 @@ A sight has the tag of its peek, with any nonce. A worker behind an agent checks
 
 `BenchmarkPeek`, six runs on a quiet machine of 32 cores. A `Get` of a free record takes 2.2 to 3.0 ms. A peek at one that is held takes 2.1 to 2.9 ms, and 4.1 to 5.3 ms if it is a pin.
 
-With the question to the home left out, `TestAPeekIsNeverOutOfDate` fails.
+With the question to the home left out, `TestAPeekIsNeverOutOfDate` fails. So do the simulator's random runs, which make peeks and batches under kills, as the drills do.
 
 ## What is left
 
 - A saved proof has one sight. Where that names a pin, it does not show the home's answer, and `verify` says so.
-- The simulator and the drills make no peeks, and the audit's meter does not time them.
+- The Python, TypeScript and Java packages check a peek's proof, but cannot save it.
+- The audit's meter does not time peeks.
