@@ -107,7 +107,24 @@ func checkSaid(t *testing.T, root string, said map[string]any) {
 	// An arbiter gets the same claim from the archive.
 	claim, _ := said["verify stall.claim"].(map[string]any)
 	run(fmt.Sprint("claim --profile changed/reader --archive archive --out again.claim --from ", claim["from"], " --to ", claim["to"]))
-	stillSays(t, "a new claim", run("verify again.claim"), claim)
+	again := run("verify again.claim").(map[string]any)
+	for n, shard := range again["shards"].([]any) {
+		endAsBefore(t, shard, claim["shards"].([]any)[n])
+	}
+	stillSays(t, "a new claim", again, claim)
+}
+
+// endAsBefore allows for the 3 s that a claim now reads on, to learn whether the other shards' witnesses were ready.
+func endAsBefore(t *testing.T, shard, before any) {
+	last := func(shard any) map[string]any {
+		runs := shard.(map[string]any)["log"].([]any)
+		return runs[len(runs)-1].(map[string]any)
+	}
+	got, said := last(shard), last(before)
+	if more := instantOf(got["to"]).Sub(instantOf(said["to"])); more < 0 || more > 4*time.Second || got["last_batch"].(float64) < said["last_batch"].(float64) {
+		t.Errorf("a new claim has read %v, and had read %v", got, said)
+	}
+	got["to"], got["last_batch"] = said["to"], said["last_batch"]
 }
 
 func TestEveryVectorOfRules3Evidence(t *testing.T) { checkEvidenceVectors(t, rulesThree) }

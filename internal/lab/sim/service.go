@@ -24,7 +24,7 @@ func (w *World) Statements(kept service.Collection) {
 	}
 }
 
-// Stalled is the true time that a shard has spent in gaps of about a second or more between two certificates.
+// Stalled is the true time that a shard has spent in gaps of about a second or more between two certificates, less the beginning of each.
 func (w *World) Stalled(shard uint16) time.Duration {
 	s := w.audit.shards[shard].stalls
 	s.end(w.now)
@@ -33,13 +33,11 @@ func (w *World) Stalled(shard uint16) time.Duration {
 
 type stalls struct{ since, total time.Duration }
 
-// Each witness times a gap by its own countersignatures, so one that lags takes a slightly shorter gap for a second. Only what it may count of that is added.
+// Each witness times a gap by its own countersignatures, so one that lags takes a slightly shorter gap for a second. None counts a gap's beginning.
 const nearlyASecond, uncounted = 900 * time.Millisecond, 300 * time.Millisecond
 
 func (s *stalls) end(now time.Duration) {
-	if gap := now - s.since; gap.Seconds()*(1+maxDrift) >= 1 {
-		s.total += gap
-	} else if gap >= nearlyASecond {
+	if gap := now - s.since; gap >= nearlyASecond {
 		s.total += gap - uncounted
 	}
 	s.since = now
