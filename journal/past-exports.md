@@ -17,4 +17,4 @@ That misses a setback which begins and ends between two later states. Clocks tha
 
 **Measured.** The archive had 180 s of the main job with ids: 3 million records, 2.1 GB of log and states of 0.85 GB. The moment was about 90 s after a state, which was as far as one could be.
 On four cores of a busy machine the export took 21 s and 3.6 GB, beside a target of 2 minutes. It does not depend on how much log follows, which `TestAPastCutReadsOnlyTheLogNearIt` checks.
-With a whole hour of ids the states are larger and further apart, which was not measured.
+With a whole hour of ids the states are larger and further apart, and [it takes up to two minutes](an-hour-of-books.md).

@@ -31,4 +31,4 @@ A first version compared ids with the key's prefixes while they still had their 
 
 The agent's pages resume from a batch and a version. A time would not do, since clocks can be set back.
 
-**Not measured:** many askers at once, and the server beside the main job's load.
+[An hour of the main job](an-hour-of-books.md) has figures for many askers at once, and for the server beside the load.

@@ -11,7 +11,7 @@
 | zstd, default | 40 | 89 |
 
 The keeper must stay ahead of bursts of 31 MB a second, so it takes the fastest. 23 of the 42 bytes are the benchmark's random values.
-States are not compressed. Their size says how much memory a replay needs, and the thinning below leaves few.
+States are compressed too, to 60% in a trial. The index has their plain size, which says how much memory a replay needs. `--size` goes by that, and so leaves some room unused.
 
 A log that compresses very well would have put its states ten times as far apart, and made each look-up as much slower. So a state is also due after twice its size of uncompressed log.
 
@@ -20,12 +20,12 @@ A state's file outlasts its place in the index by one file of log, for a reader 
 
 | bytes a grant, for a month | |
 |---|---|
-| log, measured | 42 |
-| tables of ids, measured | 3 |
-| the states of the last two days, computed | 3 |
-| a state of 0.87 GB an hour, computed | 2 |
-| in all, beside a target of 55 | 50 |
+| log, measured for [an hour](an-hour-of-books.md) | 45.8 |
+| tables of ids, likewise | 2.9 |
+| the states of the last two days, computed | 1.9 |
+| a state of 2.2 GB an hour, computed | 3.1 |
+| in all, beside a target of 55 | 54 |
 
-That state had only three minutes of ids. One with an hour's is larger, and uses up the margin if it passes 3 GB. An archive that keeps under two days takes about 90.
+Both computed rows take 60% for a state's compression, which was measured on one with a minute of ids. Without any it would be 57. An archive that keeps under two days takes about 80.
 
 **Cost.** 0.5.0 cannot read the new files of log, and says that it needs a later release.

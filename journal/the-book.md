@@ -58,4 +58,8 @@ For the look-ups that log was booked into 739 volumes, as many as a month has. A
 **The size is a miss.** 480 of those bytes are the benchmark's random values, old and new. The rest is about 36 of table, and 480 of entries, stamps and hashes that nothing can compress.
 An entry names the one before it by its hash, and a path has a hash for each other item of its group, most of which are reads. Balances of a few digits would take about 530 bytes.
 
-Of the writer's time, 36% is the replay, 27% the compression and 27% finding entries and paths. All three run on one core, so a burst of 400,000 grants a second leaves the book behind until it is over.
+Leaving out the old value would save 240 bytes of the benchmark's, and a few of a real balance's. A job would then depend on lines that may be gone, so it stays.
+
+Of the writer's time, 36% was the replay, 27% the compression and 27% finding entries and paths, all on one core. The last two now run beside the replay, and give the same bytes.
+On four busy cores, a log of 11.4 million grants went from 74 to 40 s, and the replay's own thread from 70 to 26 s. That is 285,000 grants a second, so a burst of 400,000 still leaves the book behind until it is over.
+[An hour of the main job](an-hour-of-books.md) has the figures for a large book.
