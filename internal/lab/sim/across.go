@@ -118,7 +118,7 @@ func (r *run) atStep(strike func(*Client, uint16)) {
 		verb = pick(r, verb, wire.Open, wire.Apply, wire.Apply)
 	}
 	tap = r.Tap(func(p *Packet) {
-		if f, ok := p.Message.(*wire.Frame); !ok || !has(f, verb) {
+		if f, ok := p.Message.(*wire.Frame); !ok || p.From.isGateway() || !has(f, verb) {
 			return
 		}
 		tap.Remove()
