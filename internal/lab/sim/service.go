@@ -34,10 +34,10 @@ func (w *World) Stalled(shard uint16) time.Duration {
 type stalls struct{ since, total time.Duration }
 
 // Each witness times a gap by its own countersignatures, so one that lags takes a slightly shorter gap for a second. None counts a gap's beginning.
-const nearlyASecond, uncounted = 900 * time.Millisecond, 300 * time.Millisecond
+const shortestGap, uncounted = 900 * time.Millisecond, 300 * time.Millisecond
 
 func (s *stalls) end(now time.Duration) {
-	if gap := now - s.since; gap >= nearlyASecond {
+	if gap := now - s.since; gap >= shortestGap {
 		s.total += gap - uncounted
 	}
 	s.since = now
