@@ -1,39 +1,129 @@
 # A fee account that several shards credit
 
-**What was built is in [models/posts](../models/posts/rules.md). The design below was not.**
+Transfers in two shards that all credited one fee account ran at 330 a second. They now run at 57,000 with the same 2,000 workers, and at over 100,000 with 25,000. The target was 15,000.
+Programs gain unchanged. The rules are in [models/posts](../models/posts/rules.md).
 
 ## The problem
 
-Within a shard, 79,000 transfers a second can credit one fee account, since an `Apply` holds it for no time. Across shards an `Apply` is an acquire and a commit, so the account passes once in two rounds: about 400 a second. The target is 15,000.
-With a shared lock in its place, which is wrong but costs the same, two shards did 23,000.
+Within a shard an `Apply` holds its records for no time, so thousands pass over one in a round. Across shards no shard can tell alone whether the conditions hold.
+So it was an acquire and a commit, and the fee account passed once in two rounds.
 
 ## The options
 
 | option | why not, or why |
 |---|---|
-| A part of the account for each shard, as the manual advises | It works today, but every reader and every debit must know the parts. |
-| No ticket: the home's commit sends the amount on afterwards | A `Get` just after the acknowledgement would miss it. And a credit that overflows, or meets a value that is no number, could no longer be refused. |
-| **A third mode of lock, which credits share** | Chosen. Readers and debits wait for it as for any writer, so each promise about reads stands. |
+| A part of the account for each shard | Every reader and every debit must know the parts. |
+| No ticket: the home's commit sends the amount on afterwards | A `Get` just after the acknowledgement would miss it. A credit that overflows could no longer be refused. |
+| A third mode of lock, which credits share | It was modelled and not built. See below. |
+| **The busy record's shard decides, and takes its locks last** | Chosen. |
 
-## What the model showed
+### The lock that credits share
 
-- **A credit must reserve its room.** Two that each fit can overflow together, after both have been acknowledged. So a record keeps the sum that is pledged.
-- **One in doubt must wait, and not be refused.** Its floor may be met by a credit that has been acknowledged and has yet to land. Judged alone, it gets the verdict that it would get today.
-- **The feed cannot give a credit's old and new value.** This takes only one fee account. Two transfers debit one account in turn, and their pins reach the fee account in the other order.
-  No order of the two commits then has each record's writes in order, and today's reader would wait for ever. So a credit is given as its amount.
-  Landing credits in the order of their tickets is no cure, by reasoning that the model does not check. A fee account in the lower shard is granted before the account that orders the two, and a dead worker would hold up all behind it.
-- **A peek must not read past a credit.** Waiting only for the credits that it first saw would not do either, since it could then show a later one without an earlier one. On a busy fee account some credit is always held, so a peek that meets one should become a `Get`.
+Credits commute, so they could hold a record together while readers and debits wait. Its model (`models/credits`, at 3a1a9645) held in 49.6 million states, but showed a high price:
 
-## What building it takes
+- Each credit must reserve its room, since two that each fit can overflow together.
+- It cannot be told its result, so `Add` could not become one. Programs would need a new step.
+- The feed could give only its amount. Two transfers can debit one account in one order and reach the fee account in the other, and then no order of the two has each record's values in order.
+- The signed entry needs a further field, or no proof shows that a reader has not passed a credit. So both verifiers change, and the workers' checks in four languages.
+- Each read or debit stops the account for two rounds.
 
-| where | what |
+It has one advantage: a job could credit busy accounts in several shards at once.
+
+### What was built
+
+The old design took for granted that the lowest shard decides. But one shard of a transfer need hold no lock at all, if it is asked last and decides in the same step.
+
+1. The client **opens** the home in the busy record's shard. That request has no ticket, and is there for the pins to name.
+2. In the same round it pins the other shards' records, and works out their writes.
+3. It sends the home a **post**, which is an ordinary `Apply` with those writes attached. If the home's conditions hold, the same step decides the transfer.
+
+That takes two rounds as before. The entries, the feed, the API and the workers' checks are untouched, and debits gain as much as credits.
+To a worker behind an agent a post looks like that shard's acquire and commit.
+
+We first meant to leave the open out, and have the pins name a number that the post would use later. But a peek asks whether a pin's home is still open, an orphan bars an open request, and a freeze waits for open requests.
+All three work unchanged on a request without tickets, and each would have needed a new rule otherwise.
+
+A home may now be a higher shard than its pins. Nine places had assumed the opposite without a need: the restating of orphans, the pool for remembered commits and its queue, the checkpoint, `List`, two parts of `history` and two of the book.
+Only a reservation still needs a lower home, so a job that must reserve locks in order.
+
+## Deadlocks
+
+Requests cannot deadlock because each waits only while it holds nothing in a higher shard. A post breaks that rule: a reader can hold the fee account and wait for a pin, whose post waits for the reader.
+
+| idea | why not, or why |
 |---|---|
-| the API | A new step, `Credit(name, n)`. `Add` cannot become one by itself, since its `Result` has the new value and version. Within a shard it is an `Add`. |
-| `lock` | The mode, and the oldest open ticket that is no credit. A grant's proof must show that no reader passed a credit, so the summary in each entry changes, and both verifiers with it. |
-| `ledger` | The pledged sum, beside the record's queue. Only a pin or a home of an `Apply` may ask for the mode, so no `Grant` ever has it. A remembered leg, a cut and a restore carry an amount in place of a value. |
-| the feed | An amount in place of a write's values, in Go, the command, the agent and the wrappers. A copy that is kept from the feed must learn to add. `history` and the books keep each record's own order, which does have values. |
-| a worker's checks | A credit's end shows a value that the worker never saw. It must come with its predecessor, so that the worker can check the difference. |
+| A post never waits, and a busy one falls back on the old way. | The first fallback holds the account for two rounds, which makes every other post fall back too. |
+| A post that has waited for some time is withdrawn. | Each real deadlock then stops the account for that time, and a long honest wait costs every post its place. |
+| A post keeps its ticket and gives back only its pins. | At its turn it holds the account while it takes them again. |
+| **The pins above the home are lent. A job that waits while one is wanted gives way, and starts again.** | Chosen. It needs no timer, and only jobs that somebody waits for lose their place. After two such losses a job locks in order, so none starves. |
 
-That is a change of the signed entry and of the feed's contract, in four languages. It should land as one piece, with the simulator's checker taught the new mode first.
+**The first version of that rule was wrong,** though it was safe. Any waiter made a pin wanted. Two transfers of one payer then gave way to each other in turn, until both locked in order and held the fee account.
+That made more posts wait, and so kept itself going. Runs fell into this state by chance or after any hold, and stayed at 10,000 to 19,000 a second with a median of 110 to 190 ms.
 
-**What it will cost.** A reader of the fee account waits for the credits ahead of it, and those behind wait for the reader. So each `Get` or debit stops that account for about two rounds, and a hundred a second would bring back today's rate.
+Now a lent pin does not make another with the same home wanted, since it holds nothing that their posts could wait for. The model showed what that needs besides.
+A pin that is wanted must make those ahead of it so, and a job must also give way if it waits for a later pin.
+
+## Which record is busy
+
+No name says so, and asking programs to mark it would have left the unchanged ones slow. Each client counts the names in its own `Apply` calls across shards, in 1,024 places that halve every 1,024 jobs.
+A record is busy once two of those calls name it at once, or one has waited in its shard. The busy record that is named most gives the home.
+
+- **Waiting alone is too late a sign.** 25,000 workers would all be in the queue before the first had heard, and that queue takes over a minute. Two calls at once show it before either is sent.
+- **Two busy records in different shards must not be chosen between.** At first clients differed on the home, each pinned the other's, and hardly any job ended. Now one must be named twice as often as the other, or the job locks in order.
+- A waiter could give up its place to become a post, which would help a crowd's first calls. We kept the promise of the place.
+
+## Measured
+
+These are from 32 cores, with five witnesses and two shards unless said otherwise. The host took at most a quarter of a core, except where marked. "Before" is the same build with posts switched off, run in turn with it.
+
+`lockledger bench --shards 2`, transfers a second in three runs:
+
+| workload | before | with posts |
+|---|---|---|
+| `apply-fee` with 2,000 workers and a million records | 324, 329, 348 | 57,100, 57,400, 58,600 |
+| `apply-fee` as it stands, flat out | | 104,000, 118,000, 118,000 |
+| the same at 15,000 a second | | all served, with a p99 of 195 to 256 ms from a cold start |
+| `apply-heavy-skew` with 1,000 workers, which has no fee account | 1,713, 1,722, 1,728 | 2,610, 2,810, and 2,164 while the host took a core |
+| `apply-fee` with 1,000 clients of one worker each (one run) | | 237 for the first 5 s, while each learnt, and 8,700 in the next 3 |
+
+Flat out the p99 is 2.4 s. We take that to be the busiest payers, each of whom still passes once in two or three rounds, but did not trace it.
+
+`BenchmarkFeeAccount` with 2,000 workers, where each transfer also has a `Once` id. These are single runs of 3 s, **with the first rule for giving way**:
+
+| case | transfers a second | median, p99 in ms |
+|---|---|---|
+| one shard | 115,000 | 17, 33 |
+| the account in the higher shard, so nothing is lent | 57,000 | 35, 56 |
+| in the lower shard, as in all below | 35,000 | 40, 188 |
+| beside 1,000 `Get`s of it a second | 58,600 | 35, 54 |
+| beside 1,000 debits across shards a second | 13,900 | 142, 202 |
+| beside 50 `Acquire`s of it a second | 10,000 | 195, 270 |
+| beside 10 `Get`s a second of it and 1,000 accounts | 13,300 | 158, 198 |
+| 5% of the transfers refused | 19,000 | 107, 162 |
+| through one agent | 23,300 | 86, 152 |
+| through one agent, and 1% refused | 5,100 | 370, 540 |
+| an eighth of the clients closed half-way | 29,300 | 39, 216 |
+| a coordinator killed half-way, with a longest gap of 74 ms | 16,100 | 116, 169 |
+| four shards; eight | 24,000; 33,300 | 55, 224; 61, 116 |
+| a second fee account in the other shard | 200 | 6,500, 9,200 |
+
+SECOND
+
+### The replay of any transfer across shards
+
+A profile of eight shards on separate machines had a tenth of the jobs take 40% of the replay. Much of it was the change feed's notes. Each leg's name was hashed twice on each side, on the heap, and a commit was decoded again only to be forgotten.
+`BenchmarkAcross` gives the nanoseconds for one record's share of a transfer, in three runs:
+
+| | within a shard | at the home | at a pin |
+|---|---|---|---|
+| before | 1,620 to 1,810 | 5,940 to 6,850 | 4,380 to 5,530 |
+| after | 1,430 to 1,970 | 4,300 to 5,220 | 3,400 to 3,930 |
+
+What is left has no large part: the feed's open legs and their list at the head of each page, two hashes for each leg, and the general steps in place of express ones.
+
+## What stands in the way
+
+- **Two busy records in different shards** get the old rate. Only the lock that credits share would help. The manual says to give them one tag.
+- **A refusal behind an agent** holds the account for two rounds, if the job has an id. The worker believes a saved refusal only if all its locks were held at one moment, and we did not weaken that check.
+- **A client's first call** does too, so a crowd of N new clients needs N / 330 seconds.
+- **The first byte of an operation has no verb left.** The next one needs a second byte.

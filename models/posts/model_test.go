@@ -55,7 +55,7 @@ func TestEachSafeguardIsNeeded(t *testing.T) {
 	explore.Needs(t, staysOpen, with(feeFromAbove), current)
 	explore.Needs(t, yields, with(feeFromAbove, total), explore.Progress)
 	explore.Needs(t, yieldsAtPins, with(collect, pastMiddle, readBeside), explore.Progress)
-	explore.Needs(t, passesOn, with(feeFromAbove, twoAbove, readBeside), explore.Progress)
+	explore.Needs(t, spreads, with(feeFromAbove, twoAbove, readBeside), explore.Progress)
 	explore.Needs(t, otherHomes, with(collect, feesBelow), explore.Progress)
 	explore.Needs(t, withdrawFirst, with(feeFromAbove, inOrder), balanced)
 }

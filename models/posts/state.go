@@ -20,7 +20,7 @@ const (
 	staysOpen     explore.Rule = "P3: the home is open until its post runs, and no longer"
 	yields        explore.Rule = "P4: a post that waits is withdrawn once a lent pin is wanted"
 	yieldsAtPins  explore.Rule = "P4: so does a job that waits for a pin in a higher shard"
-	passesOn      explore.Rule = "P4: a pin that is wanted makes those ahead of it so"
+	spreads       explore.Rule = "P4: a pin that is wanted makes those ahead of it so"
 	otherHomes    explore.Rule = "P4: only a pin with the same home makes none wanted"
 	withdrawFirst explore.Rule = "P4: the pins are given back only after the post has ended"
 )

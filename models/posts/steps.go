@@ -95,7 +95,7 @@ func (m mover) draw(s *state, j, shard int) {
 			}
 		}
 		s.attempts[j].tickets[r] = own
-		if k := justAhead(s, own, r); k >= 0 && !(m.lends(j, shard) && (m.home(j) == m.home(k) || !m.Keeps(otherHomes))) {
+		if k := justAhead(s, own, r); k >= 0 && (!m.lends(j, shard) || m.home(j) != m.home(k) && m.Keeps(otherHomes)) {
 			m.want(s, k, shard)
 		}
 	}
@@ -120,7 +120,7 @@ func (m mover) want(s *state, j, shard int) {
 	}
 	s.attempts[j].wanted[shard] = true
 	for r, t := range s.attempts[j].tickets {
-		if k := justAhead(s, t, r); k >= 0 && shardOf(r) == shard && m.Keeps(passesOn) {
+		if k := justAhead(s, t, r); k >= 0 && shardOf(r) == shard && m.Keeps(spreads) {
 			m.want(s, k, shard)
 		}
 	}
