@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -261,4 +262,53 @@ func TestAPostLeavesToAnOrdinaryTransferWhatItCannotFinish(t *testing.T) {
 	p.runs(p.worker.Post(0, slices.Concat(ids, addOne(p.names...))...), job.Done)
 	commit(t, hold(t, p.other, p.names[1]), "no number")
 	p.fails(p.worker.Post(0, addOne(p.names...)...), span.ErrCannotPost)
+}
+
+// BenchmarkPostsAfterAHold counts, in simulated time, the transfers of 400 workers among 20,000 payers, before and after one hold of their fee account.
+func BenchmarkPostsAfterAHold(b *testing.B) {
+	p := &posting{World: sim.New(sim.Config{Shards: 2, Seed: *seed})}
+	c, fees, random := p.AddClient(cluster.Worker, time.Minute), p.nameIn(0, "fees"), rand.New(rand.NewPCG(*seed, 0))
+	p.Settle(soon)
+	var done, gaveWay int
+	var transfer func(payer string, way span.Plan)
+	next := func() { transfer(p.nameIn(1, fmt.Sprint(random.IntN(20_000), "/")), span.Plan{Posts: true}) }
+	transfer = func(payer string, way span.Plan) {
+		var call *sim.Call
+		if way.Posts {
+			call = c.Post(0, addOne(fees, payer)...)
+		} else {
+			call = c.Acquire(sim.Exclusive(fees), sim.Exclusive(payer))
+		}
+		call.Changed = func() {
+			switch {
+			case !call.Ended && way.Posts:
+				call.Post()
+			case !call.Ended:
+				call.Commit("1", "1")
+			case way.Again(call.Err):
+				gaveWay++
+				p.After(0, func() { transfer(payer, way) })
+			default:
+				done++
+				p.After(0, next)
+			}
+		}
+	}
+	for range 400 {
+		next()
+	}
+	rate := func(over time.Duration) float64 {
+		before := done
+		p.Run(over)
+		return float64(done-before) / over.Seconds()
+	}
+	p.Run(200 * time.Millisecond)
+	b.ReportMetric(rate(500*time.Millisecond), "before/s")
+	holder := c.Acquire(sim.Exclusive(fees))
+	holder.AwaitGrant(soon)
+	p.Run(100 * time.Millisecond)
+	holder.Release()
+	p.Run(500 * time.Millisecond)
+	b.ReportMetric(rate(time.Second), "after/s")
+	b.ReportMetric(float64(gaveWay), "gave-way")
 }
