@@ -76,7 +76,7 @@ A record is busy once two of those calls name it at once, or one has waited in i
 
 These are from 32 cores, with five witnesses and two shards unless said otherwise. The host took at most a quarter of a core, except where marked. "Before" is the same build with posts switched off, run in turn with it.
 
-`lockledger bench --shards 2`, transfers a second in three runs:
+`lockledger bench --shards 2`, transfers a second in three runs, with the first rule for giving way:
 
 | workload | before | with posts |
 |---|---|---|
@@ -107,7 +107,12 @@ Flat out the p99 is 2.4 s. We take that to be the busiest payers, each of whom s
 | four shards; eight | 24,000; 33,300 | 55, 224; 61, 116 |
 | a second fee account in the other shard | 200 | 6,500, 9,200 |
 
-SECOND
+Those under 20,000 have the signs of that slow state, but for the last row and the refusals behind an agent. `BenchmarkPostsAfterAHold` shows it in simulated time, with 400 workers among 20,000 payers:
+
+| rule | transfers a second before one hold of 100 ms | from 0.5 to 1.5 s after it | jobs that gave way |
+|---|---|---|---|
+| any waiter makes a pin wanted | 59,500 | 5,400 | 395 |
+| not one with the same home | 59,400 | 58,300 | 0 |
 
 ### The replay of any transfer across shards
 

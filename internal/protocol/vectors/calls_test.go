@@ -478,6 +478,13 @@ func (all *calls) ofMoments() {
 	all.add("an Apply in two shards that writes only its id", refused, near, far, nearEnd, clip(1, closing(c, nil), atMoment(refused, grants, 0))).grants(id, b, c).Verdict = job.BelowFloor
 	all.add("the shard that it only read let go early", refused, near, far, nearEnd, clip(1, closing(c, nil))).answers(verify.Unproved)
 	all.add("its home refuses the commit", refused, near, far, clip(0, atMoment(refused, grants, wire.Denied, wire.Write{Value: memo}))).answers(wire.Denied)
+
+	post, paid := paying(30, payee), []byte("70")
+	post.Plan.Post = new(wire.Post)
+	b, posted := taking(0, payer), passing(0, payee, paid)
+	near, far = clip(0, b, echoOf(locking(wire.Pin, lock.Exclusive, payer), 0)), clip(1, posted, echoOf(post, 0))
+	all.add("an Apply whose second shard has run a post", paying(30, payer, payee), near, far, clip(0, closing(b, paid))).grants(b, posted).Verdict = job.Done
+	all.add("the same, with its pin released", paying(30, payer, payee), near, far, clip(0, closing(b, nil))).answers(verify.Unproved)
 }
 
 func (v *callVector) sees(value string) {
