@@ -72,6 +72,7 @@ func (b *bank) falseAgent(profile string) *falseagent.Agent {
 }
 
 func TestAWorkerBelievesNoLieOfItsAgent(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Shards: 2, Agents: new(1)})
 	b.apply(nil, lockledger.Once(falseagent.SpentID), put("spent", 1))
@@ -265,6 +266,7 @@ func (b *bank) awaitWaiters(n int) {
 }
 
 func TestAWorkerIsToldBeforeItsAgentsLocksPassOn(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for name, fault := range map[string]func(*local.Node){"killed": (*local.Node).Kill, "hung": (*local.Node).Pause} {
 		t.Run(name, func(t *testing.T) {
@@ -311,6 +313,7 @@ func TestAWorkerIsToldBeforeItsAgentsLocksPassOn(t *testing.T) {
 }
 
 func TestAGrantOutlastsItsLeaseAndItsAgentsStop(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Agents: new(2)})
 	w := b.atFirstAgent(lockledger.WithLease(3 * time.Second))
@@ -364,6 +367,7 @@ func TestClosingAWorkerFreesItsLocksAtItsAgent(t *testing.T) {
 }
 
 func TestACallOffWhoseSessionExpiresGetsItsAgentNoBlame(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Agents: new(1)})
 	reports := t.TempDir()
@@ -399,6 +403,7 @@ func TestATryThatMovesIsNotToldBusyByItself(t *testing.T) {
 }
 
 func TestAnApplyKeepsItsLimitBehindAnAgent(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Agents: new(1)})
 	agent := b.falseAgent(b.cluster.Profile())
@@ -470,6 +475,7 @@ func TestADroppedGrantIsFreedAndLost(t *testing.T) {
 }
 
 func TestAWorkerLeavesAnAgentThatGetsNothingDone(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Agents: new(1)})
 	refuser := b.falseAgent(b.cluster.Profile())

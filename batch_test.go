@@ -80,6 +80,7 @@ func TestABatchKeepsItsOrderAmongOtherCalls(t *testing.T) {
 }
 
 func TestNoJobPassesOneThatWaits(t *testing.T) {
+	lengthy.Test(t)
 	inEachCluster(t, func(b *bank, prefix string, _ int) {
 		jobs := relay(prefix, 6)
 		jobs[1] = append(jobs[1], lockledger.Add(prefix+"/held", 1))

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/liar"
 	"github.com/lockledger/lockledger/internal/lab/netfault"
 	"github.com/lockledger/lockledger/internal/tools/local"
@@ -99,6 +100,7 @@ func expectFree(ctx context.Context, t *testing.T, c *lockledger.Client) {
 var paces = []time.Duration{0, 0, 30 * time.Millisecond}
 
 func TestByDefaultAFunctionRunsOnlyOnItsCertifiedGrant(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	c := farClient(t, liar.FalseReceipt)
 	for range 20 {

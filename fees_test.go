@@ -79,6 +79,7 @@ func (b *bank) payFee(prefix, fees string, i int) *lockledger.Result {
 
 // The readers lock in the order of the shards, and the transfers do not.
 func TestReadersOfAllTheBooksDeadlockWithNoTransferToAFeeAccount(t *testing.T) {
+	lengthy.Test(t)
 	withFeeAccount(t, func(b *bank, prefix, fees string) {
 		names := append(accounts(prefix, 6), fees)
 		var calls sync.WaitGroup

@@ -187,6 +187,7 @@ func TestAnObservedCallMayHaveAUsedAndAnUnusedID(t *testing.T) {
 }
 
 func TestAnIDIsDoneOnlyForItsOwnKindOfJob(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Shards: 2})
 	for _, a := range b.attempts() {
@@ -214,6 +215,7 @@ func TestAnIDIsDoneOnlyForItsOwnKindOfJob(t *testing.T) {
 }
 
 func TestAnIDThatAnEarlierReleaseSavedUnderHeldLocksIsDoneOnlyForSuchAJob(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Shards: 2})
 	for _, a := range b.attempts() {
@@ -235,6 +237,7 @@ func TestAnIDThatAnEarlierReleaseSavedUnderHeldLocksIsDoneOnlyForSuchAJob(t *tes
 }
 
 func TestABadDateWritesNothing(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	b, now := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Shards: 2}), time.Now()
 	for _, a := range b.attempts() {
@@ -374,6 +377,7 @@ func TestADatedJobThatComesAfterTheRetentionIsRefused(t *testing.T) {
 func errOf[T any](_ T, err error) error { return err }
 
 func TestACallIsDoneOnlyIfAllItsIDsAre(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Shards: 2})
 	for call, post := range map[string]func(name string, one, two lockledger.Lock) error{

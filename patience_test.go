@@ -70,6 +70,7 @@ func TestOnlyAPatientApplyOutwaitsALongHold(t *testing.T) {
 
 // If no try is told that the job is paid, the tries go on until the id has lapsed, and the next pays again.
 func TestARepeatBehindAHoldIsToldThatItsJobIsPaid(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Shards: 2})
 	for _, at := range [][2]int{{0, 0}, {0, 1}, {1, 0}} {
@@ -154,6 +155,7 @@ func (b *bank) idOn(shard int, id string) lockledger.Lock {
 }
 
 func TestAnApplyThatWaitsWithoutLimitHearsThatItsJobWasPaidMeanwhile(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1})
 	id, account := lockledger.Once("job"), lockledger.Exclusive("a")

@@ -43,6 +43,7 @@ func (b *bank) peeks(name, want string) *lockledger.Result {
 }
 
 func TestAPeekWaitsForNoHolder(t *testing.T) {
+	lengthy.Test(t)
 	inTwoShards(t, func(b *bank, low, high string) {
 		none := b.peeks(low, "")
 		if none.Value(low) != nil || none.Token(low) != 0 {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/host/profiles"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/tools/inspect"
 	"github.com/lockledger/lockledger/internal/tools/local"
 	"github.com/lockledger/lockledger/internal/tools/order"
@@ -48,6 +49,7 @@ func (b *bank) evict(shard int) {
 }
 
 func TestAnEvictedHolderIsDeniedInEveryShard(t *testing.T) {
+	lengthy.Test(t)
 	b := newBank(t, local.Options{Shards: 2})
 	stuck := b.hold(lockledger.Exclusive(b.on(1, "stuck")))
 	b.evict(1)

@@ -21,6 +21,7 @@ import (
 )
 
 func TestValuesAndVersions(t *testing.T) {
+	lengthy.Test(t)
 	onBoth(t, func(ctx context.Context, t *testing.T, cl *cluster) {
 		c := open(ctx, t, cl.profile())
 		written, emptied, untouched, rate := fresh(), fresh(), fresh(), fresh()

@@ -99,6 +99,7 @@ func TestAWaiterThatIsPausedPastItsLeaseQueuesAgain(t *testing.T) {
 }
 
 func TestProofVerifiesOffline(t *testing.T) {
+	lengthy.Test(t)
 	onBoth(t, func(ctx context.Context, t *testing.T, cl *cluster) {
 		names, locks := exclusives(4)
 		g := acquire(ctx, t, open(ctx, t, cl.profile()), locks...)

@@ -35,6 +35,7 @@ func wantListed(ctx context.Context, t *testing.T, c *lockledger.Client, prefix 
 }
 
 func TestListHasAllWrittenNamesInOrderAndNoOthers(t *testing.T) {
+	lengthy.Test(t)
 	onBoth(t, func(ctx context.Context, t *testing.T, cl *cluster) {
 		c, reader, prefix := open(ctx, t, cl.profile()), open(ctx, t, filepath.Join(cl.dir, "reader")), fresh()+"/"
 		var names []string

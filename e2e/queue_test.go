@@ -105,6 +105,7 @@ func TestReaderBetweenWriters(t *testing.T) {
 }
 
 func TestOneNamePrefixesAnother(t *testing.T) {
+	lengthy.Test(t)
 	onBoth(t, func(ctx context.Context, t *testing.T, cl *cluster) {
 		c, base := open(ctx, t, cl.profile()), fresh()
 		names := []string{base + "/1", base, base + "/", base + "/10", base + "/1/x", base + "//1", base + "/1 ", base + "/1\x00", base + "/é", base + "/e\u0301"}
@@ -150,6 +151,7 @@ func TestTwoGoroutinesOneClient(t *testing.T) {
 }
 
 func TestOppositeTransfers(t *testing.T) {
+	lengthy.Test(t)
 	onBoth(t, func(ctx context.Context, t *testing.T, cl *cluster) {
 		const pairs, rounds = 6, 20 // so that some pairs lie across shards
 		clients := []*lockledger.Client{open(ctx, t, cl.profile()), open(ctx, t, cl.profile())}
@@ -184,6 +186,7 @@ func TestOppositeTransfers(t *testing.T) {
 }
 
 func TestFailedAttemptLeavesNothingHeld(t *testing.T) {
+	lengthy.Test(t)
 	onBoth(t, func(ctx context.Context, t *testing.T, cl *cluster) {
 		c, other := open(ctx, t, cl.profile()), open(ctx, t, cl.profile())
 		locks := make([]lockledger.Lock, 8)

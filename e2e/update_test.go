@@ -18,6 +18,7 @@ func plus(value []byte, amount int) []byte {
 }
 
 func TestUpdateLosesNoChange(t *testing.T) {
+	lengthy.Test(t)
 	onBoth(t, func(ctx context.Context, t *testing.T, cl *cluster) {
 		c, a, b := open(ctx, t, cl.profile()), fresh(), fresh()
 		pay := func(job, from, to string) error {

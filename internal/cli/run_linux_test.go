@@ -119,6 +119,7 @@ func TestTheJobIsItsWholeProcessTree(t *testing.T) {
 }
 
 func TestRunPassesOnEverySignal(t *testing.T) {
+	lengthy.Test(t)
 	profile := startSmallCluster(t)
 	const trapping = `exec lockledger run $N -- sh -c 'for s in %s; do trap "echo $s" $s; done; trap "exit 7" TERM; echo in; while :; do :; done'`
 	all := []syscall.Signal{
@@ -171,6 +172,7 @@ func TestRunPassesOnEverySignal(t *testing.T) {
 }
 
 func TestRunDoesNotTakeAJobThatEndedOtherwiseForDone(t *testing.T) {
+	lengthy.Test(t)
 	profile, ctx := startSmallCluster(t), t.Context()
 	client, err := lockledger.Open(ctx, profile)
 	if err != nil {

@@ -3,10 +3,13 @@ package cli
 import (
 	"fmt"
 	"testing"
+
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 )
 
 // A run in another PID namespace has the mark of the run around it, and cannot see that one's guard. Not every user may make a namespace, so the mark is set by hand.
 func TestARunThatCannotSeeTheOneAroundItTrustsNoSuccessAfterSIGTERM(t *testing.T) {
+	lengthy.Test(t)
 	profile := startSmallCluster(t)
 	const loop = `sh -c "trap 'exit 0' TERM; echo in; kill %s; while :; do :; done"`
 	for name, c := range map[string]struct{ script, want string }{

@@ -30,6 +30,7 @@ func (w *world) gateways(n int) *sim.Node {
 }
 
 func TestALeaderIsCaughtThroughGatewaysToo(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	for _, name := range []string{
 		"reads-jump-write", "two-holders", "stale-value", "replay-grant", "few-signers", "release-unasked",

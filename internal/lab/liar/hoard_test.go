@@ -238,6 +238,7 @@ func TestALeaderThatLeavesNoRoomForBatchesStopsNoSuccessor(t *testing.T) {
 
 // Every node keeps what undoes an unsettled batch, and no checkpoint passes one.
 func TestUnsettledBatchesAreBoundedInBytes(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	h, ops := new(hoarder), make([]byte, wire.MaxOps)
 	w, c := flood(t, h)

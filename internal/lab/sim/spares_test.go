@@ -162,6 +162,7 @@ func TestRestartsCallNoSpare(t *testing.T) {
 // The followers come back far behind, since they keep no log. Every spare would otherwise copy every shard, all at once.
 // One is called, since the leader that has failed does not count for a while.
 func TestAnOutageCallsOnlyOneSpare(t *testing.T) {
+	lengthy.Test(t)
 	for _, witnessesToo := range []bool{false, true} {
 		t.Run(fmt.Sprint("witnesses too: ", witnessesToo), func(t *testing.T) {
 			t.Parallel()

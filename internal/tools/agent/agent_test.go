@@ -17,6 +17,7 @@ import (
 
 	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/host/profiles"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/verify"
 	"github.com/lockledger/lockledger/internal/tools/agent"
@@ -27,6 +28,7 @@ import (
 )
 
 func TestAgent(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	c := startCluster(t)
 	for name, test := range map[string]func(*testing.T, *local.Cluster){
@@ -282,6 +284,7 @@ func testStopping(t *testing.T, c *local.Cluster) {
 }
 
 func TestOutage(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	c := startCluster(t)
 	a := startAgent(t, c.Profile(), withLease(2*time.Second))
@@ -311,6 +314,7 @@ func TestOutage(t *testing.T) {
 }
 
 func TestChosenLeaseOutlastsAnOutage(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	c := startCluster(t)
 	a := startAgent(t, c.Profile(), withLease(2*time.Second))

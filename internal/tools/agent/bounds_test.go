@@ -18,6 +18,7 @@ import (
 
 	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/base/sig"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/tools/agent"
 	"github.com/lockledger/lockledger/internal/tools/agent/agentpb"
@@ -94,6 +95,7 @@ func testIdleConnections(t *testing.T, c *local.Cluster) {
 }
 
 func TestWaitersForADeadShardLeaveRoomForTheOthers(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	dir := t.TempDir()
 	if err := local.CreateAs(dir, local.Options{Witnesses: 5, Coordinators: 1, Shards: 2}, sig.GenerateKey(), func(f *cluster.File) error {

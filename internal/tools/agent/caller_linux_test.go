@@ -12,10 +12,12 @@ import (
 	"connectrpc.com/connect"
 	"golang.org/x/sys/unix"
 
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/tools/agent/agentpb"
 )
 
 func TestADaemonKeepsItsHoldsThoughItsParentOpenedItsConnection(t *testing.T) {
+	lengthy.Test(t)
 	if socket := os.Getenv("CONNECT_TO"); socket != "" {
 		if err := unix.Connect(3, &unix.SockaddrUnix{Name: socket}); err != nil {
 			t.Fatal(err)

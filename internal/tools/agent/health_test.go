@@ -14,6 +14,7 @@ import (
 	"connectrpc.com/grpchealth"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/tools/agent/agentpb"
 	"github.com/lockledger/lockledger/internal/tools/local"
 )
@@ -68,6 +69,7 @@ func testMetrics(t *testing.T, c *local.Cluster) {
 }
 
 func TestAnAgentOverItsLimitIsNotReady(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	const patience = 3 * time.Minute // under the race detector, the requests take most of a minute on half a core
 	limits := withLease(time.Minute)

@@ -18,6 +18,7 @@ import (
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/host/agentlink"
 	"github.com/lockledger/lockledger/internal/host/profiles"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/stream"
@@ -80,6 +81,7 @@ func otherCall(method string, request map[string]any) *stream.Call {
 }
 
 func TestCallersOnTheNetwork(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	c := startCluster(t)
 	for name, test := range map[string]func(*testing.T, *local.Cluster){

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/tools/agent/agentpb"
 	"github.com/lockledger/lockledger/internal/tools/local"
 )
@@ -82,6 +83,7 @@ func testRetryOfAnUndatedJob(t *testing.T, c *local.Cluster) {
 }
 
 func TestJobsThatComeAgainAfterTheRetentionAreNotDoneAgain(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	c := must(local.Start(t.Context(), t.TempDir(), local.Options{Witnesses: 3, Coordinators: 1, Retention: time.Second}))
 	defer c.Close()

@@ -4,12 +4,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/tools/agent/agentpb"
 	"github.com/lockledger/lockledger/internal/tools/local"
 )
 
 // Opening a client for the lease gives up after 10 s.
 func TestTheFirstCallWithALongerLeaseOutwaitsAnOutage(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	dir, options := t.TempDir(), local.Options{Witnesses: 3, Coordinators: 1}
 	c := must(local.Start(t.Context(), dir, options))

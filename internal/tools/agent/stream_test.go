@@ -14,6 +14,7 @@ import (
 
 	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/host/agentlink"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/stream"
 	"github.com/lockledger/lockledger/internal/tools/local"
@@ -105,6 +106,7 @@ func expectError(t *testing.T, want, err error) {
 }
 
 func TestTheStream(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	c := must(local.Start(t.Context(), t.TempDir(), local.Options{Witnesses: 3, Coordinators: 1, Shards: 2}))
 	t.Cleanup(c.Close)

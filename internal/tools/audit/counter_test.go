@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/claim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -57,6 +58,7 @@ func troubled(t *testing.T, gateways int) (*bank, string, service.Collection) {
 }
 
 func TestClaimsAddUpToOneThatIsReplayedWhole(t *testing.T) {
+	lengthy.Test(t)
 	for name, gateways := range map[string]int{"direct": 0, "through a gateway": 1} {
 		t.Run(name, func(t *testing.T) {
 			b, dir, statements := troubled(t, gateways)

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/claim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -18,6 +19,7 @@ import (
 
 // Three calls of the first hour wait for locks. One gets its grant late in the third hour, one across shards in time, and one never.
 func TestACallThatOutwaitsItsHourIsCountedAsInAWholeReplay(t *testing.T) {
+	lengthy.Test(t)
 	for name, gateways := range map[string]int{"direct": 0, "through a gateway": 1} {
 		t.Run(name, func(t *testing.T) {
 			b := newBank(t, gateways)

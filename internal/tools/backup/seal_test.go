@@ -4,6 +4,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 	"github.com/lockledger/lockledger/internal/tools/follow"
@@ -11,6 +12,7 @@ import (
 )
 
 func TestABackupIsSealedOnlyIfNoLeaderCanDropTheSeal(t *testing.T) {
+	lengthy.Test(t)
 	for name, c := range map[string]struct {
 		witnesses int
 		certified bool

@@ -14,6 +14,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/books"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -66,6 +67,7 @@ func volumesOf(t *testing.T, a *archive.Archive) []string {
 }
 
 func TestAnswersAreTheSameWithAnyPartOfABook(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	b, rng := newBank(t), rand.New(rand.NewPCG(1, 0))
 	b.settle(rng, 45)
@@ -125,6 +127,7 @@ func TestAMergeUnderAReaderOrBeforeACrashRepeatsNoLine(t *testing.T) {
 }
 
 func TestAWriteIsDatedByItsDecisionHoweverLateItsShardSavesIt(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	datedByItsDecision(t, 0, 2)
 	datedByItsDecision(t, 2, 0)
@@ -219,6 +222,7 @@ func TestAGapIsReportedUnlessTheVersionsShowThatItHidesNothing(t *testing.T) {
 }
 
 func TestAStatementGoesOnAfterAnyOfItsLines(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	b := newBank(t)
 	b.settle(rand.New(rand.NewPCG(4, 0)), 40)
@@ -255,6 +259,7 @@ func TestAJobThatHoldsItsIDForLongIsFoundWithoutABook(t *testing.T) {
 }
 
 func TestNoDamageToAVolumeChangesAnAnswer(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	b := newBank(t)
 	name := b.name("acct/", 0)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -156,6 +157,7 @@ func (l *timeline) datedBefore(t *testing.T, moment time.Time) (count int) {
 }
 
 func TestACutAtAMomentWhateverTheClocksDo(t *testing.T) {
+	lengthy.Test(t)
 	const refused = -1
 	type story func(l *timeline) (moment time.Time, want int)
 	stories := map[string]story{
@@ -559,6 +561,7 @@ func (l *timeline) pause(witness int, d time.Duration) (moment time.Time, x int)
 
 // One clock is wrong, two witnesses are paused in turn, and the archive may lack one's times.
 func TestACutAtAMomentWithAWrongClockAndPauses(t *testing.T) {
+	lengthy.Test(t)
 	for _, wrong := range []time.Duration{0, -20 * time.Second, -time.Second, time.Second, 20 * time.Second} {
 		for _, tellers := range [][]int{{0, 1, 2}, {0, 1}, {0, 2}, {1, 2}} {
 			for _, paused := range [][2]int{{0, 1}, {1, 0}, {1, 2}, {2, 1}} {

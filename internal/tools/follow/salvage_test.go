@@ -13,6 +13,7 @@ import (
 	"github.com/lockledger/lockledger/internal/core/witness"
 	"github.com/lockledger/lockledger/internal/host/shell"
 	"github.com/lockledger/lockledger/internal/host/store"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -181,6 +182,7 @@ func salvageUnderTransfers(t *testing.T, rest time.Duration) {
 }
 
 func TestAnIdleClusterOfTwoShardsIsSalvaged(t *testing.T) {
+	lengthy.Test(t)
 	salvageUnderTransfers(t, time.Second)
 }
 func TestABusyClusterOfTwoShardsIsSalvaged(t *testing.T) { salvageUnderTransfers(t, 0) }

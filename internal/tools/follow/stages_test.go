@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core/ledger"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/feed"
 	"github.com/lockledger/lockledger/internal/tools/follow"
 )
@@ -41,6 +42,7 @@ func about(sides []int, want int) bool {
 }
 
 func TestAMomentInAWhileOfWrongClocksGetsItsCutOrIsRefused(t *testing.T) {
+	lengthy.Test(t)
 	type offs = []int
 	for name, c := range map[string]struct {
 		offs           offs
@@ -77,6 +79,7 @@ func TestAMomentInAWhileOfWrongClocksGetsItsCutOrIsRefused(t *testing.T) {
 
 // The size of each step is in doubt by a batch, and an error here is made of at most two.
 func TestAWhileOfWrongClocksIsFoundFromAnyBackupAndBeforeAnyStep(t *testing.T) {
+	lengthy.Test(t)
 	type offs = []int
 	for name, c := range map[string]struct {
 		offs           offs

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core/replica"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -186,6 +187,7 @@ func (w *weather) dates(slack int64) (wrong, needless int) {
 // A date may be in doubt while the weather gives cause, but it must not be wrong.
 // The hard seeds have misled an earlier rule, each with a wrong clock beside a witness that is missing or held up.
 func TestNoWeatherGivesABatchAWrongDate(t *testing.T) {
+	lengthy.Test(t)
 	for name, c := range map[string]struct {
 		climate
 		seeds uint64

@@ -12,6 +12,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -239,6 +240,7 @@ func eachWorld(t *testing.T, f func(*testing.T, *world)) {
 }
 
 func TestARestoreUntilATimeKeepsExactlyWhatAHistoryDatesBeforeIt(t *testing.T) {
+	lengthy.Test(t)
 	eachWorld(t, func(t *testing.T, w *world) {
 		writes := w.writes(t)
 		for range 5 {
@@ -278,6 +280,7 @@ func (w *world) compare(t *testing.T, writes []history.Write, kept map[string]bo
 }
 
 func TestTheCutBeforeAWriteDropsItAndKeepsThoseBefore(t *testing.T) {
+	lengthy.Test(t)
 	eachWorld(t, func(t *testing.T, w *world) {
 		writes := w.writes(t)
 		transfers := map[string]int{}

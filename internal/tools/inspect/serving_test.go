@@ -10,12 +10,14 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/host/profiles"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/tools/inspect"
 	"github.com/lockledger/lockledger/internal/tools/local"
 )
 
 func TestWitnessesThatTurnHandshakesAwayAreNotTakenForDown(t *testing.T) {
+	lengthy.Test(t)
 	t.Parallel()
 	t.Run("all", func(t *testing.T) { busyWitnesses(t, false, 3500*time.Millisecond) })
 	t.Run("one, and the rest are silent", func(t *testing.T) { busyWitnesses(t, true, 7500*time.Millisecond) })
