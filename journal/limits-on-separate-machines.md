@@ -36,6 +36,8 @@ Below that peak, frames are the cost. "Time four levers in turns on separate mac
 | batches 2 ms apart | 113, 125, 115, 129 |
 | Reno in place of BBR | 110, 120, 118, 132 |
 
+Clients in a crowd now send fewer frames, and the replay is cheaper. How far do eight shards get with that, and with witnesses of 8 cores? Do the spares now stay at rest?
+
 ## Workers
 
 | behind eight agents, at 120,000 | served | p50 | p99 | |
