@@ -8,7 +8,7 @@ These runs used [the machines of the main job's table](where-the-time-goes-on-se
 4. What does each fault cost at the full load, and for how long? That includes every node being killed with 30 million records in one shard, which needs seven machines of 32 GiB.
 5. What does a real hour of the main job's log cost [the archive and the book](the-book.md)? That has seven machines of its own.
 
-Each figure is one run, and these are all the runs. None had a wrong answer. A latency is a transfer's in ms, at the median part.
+Each figure is one run, and these are all the runs but the hour's. None had a wrong answer. A latency is a transfer's in ms, at the median part.
 
 ## Eight shards
 
@@ -38,15 +38,30 @@ Below that peak, frames are the cost. "Time four levers in turns on separate mac
 
 Clients in a crowd now send fewer frames, and the replay is cheaper. How far do eight shards get with that, and with witnesses of 8 cores? Do the spares now stay at rest?
 
+| e1f2cfd2: clients | offered | served | p50 | p99 | frames a second at a leader | a batch's wait for its replay |
+|---|---|---|---|---|---|---|
+| 160 | 600,000 | all | 77 | 230 | 13,000 | 3.8 |
+| | 2,000,000 | 1,937,000 | 100 | 215 | 11,000 | 6.3 |
+| | 3,000,000 | 2,307,000 | 1,000 | 3,400 | 9,500 | 11 |
+| 24 | 1,000,000 | all | 37 | 67 | 6,300 | 3.4 |
+| | 2,000,000 | 1,972,000 | 50 | 172 | 5,000 | 5.0 |
+| | 3,000,000 | 2,246,000 | 1,500 | | 3,100 | 9.0 |
+
+The best seconds had 2.59 million with 160 clients, and 2.84 million with 24. The hosts took 0 to 2.7 cores from the leaders, and up to 5 from witnesses and loads. **The target is still missed.**
+The machines, the witnesses' cores and the build all changed, so this does not say what each gained.
+At 3 million the median shard had room, with its witnesses' replay busy for under 60% of the time. Our reading is that all workers wait for whichever shard is slowest at that moment. 250,000 of them need jobs of under 91 ms.
+
 ## Workers
 
 | behind eight agents, at 120,000 | served | p50 | p99 | |
 |---|---|---|---|---|
-| 100,000 workers on 24 machines, and agents with 4 cores | 115,000 | 105 | 590 | 440 calls failed, on a load that lost 5.5 cores and took its agents for silent. |
+| 100,000 workers on 24 machines, and agents with 4 cores | 115,000 | 105 | 590 | 440 calls failed, on a load that lost 5.5 cores and took its agents for silent. A full agent refused one part's last reading of the books. |
 | 25,000, before an agent is killed | 118,000 | 100 | 1,100 | The hosts took 5 cores from two agents. |
 | the 10 s after that | 114,000 | 64 | 3,600 | 183 calls failed. The rate stayed over 109,000 in every second, and the median part's p99 was as before after 1 s. |
+| the same with 86cf1420, before | all | 60 | 297 | The hosts took up to 5 cores from the loads. |
+| after | all | 50 | 270 | 538 calls failed. No second had under 117,000. The median part's p99 went from 105 to 218 for one second, and to 1,376 for one more after the dead agent's lease. |
 
-That cluster was too disturbed to show what the kill costs in latency. Before it, an honest leader lost its epoch: that was [a bug in the offers](bugs/short-offer-behind-long-blames-leader.md).
+The first of those clusters was too disturbed to show what the kill costs in latency. Before it, an honest leader lost its epoch: that was [a bug in the offers](bugs/short-offer-behind-long-blames-leader.md).
 
 Two more runs never began. The benchmark's loading asked the agents for more than one key's share, and took their refusal for a failure. It now waits.
 
@@ -66,13 +81,17 @@ Its pauses of 300 ms are themselves over the target. And once each round waits f
 Without two witnesses the burst fell to 311,000, since every round then waited for one whose host took 3 cores.
 
 With eight shards and 30 million records, every node was killed after 12 s at 1.75 million, and started 2 s later. The first grants came after 5 s, and the load's rate after 14. 870 holders lost their locks.
-That found [a bug in the calling of spares](spares-after-an-outage.md).
+That found [a bug in the calling of spares](spares-after-an-outage.md): they were called 48 times. With that mended they were called 11 times, and no coordinator grew over 6.6 GiB.
+But that run had carried 2.2 million a second before the kill, and its shards had leaders only after 8 to 23 s. **That misses the 20 s.** In the last shard three witnesses had replayed after 15 s, and its standby then borrowed the state for 7, on a host that took 4 cores. 1,877 holders lost their locks.
 
 **One shard of 30 million does not fit these machines.** Their disks had 24 GB free, and the shard was full at about 18 million, as [its sizing](../docs/sizing.md#disk) says. With 15 million, on bc932b5d, service came 11.8 s after the start.
 The three quickest witnesses loaded for 5.1 to 7.4 s, and then replayed for 0.8 to 4.0. Twice the records would make that about 19 s, by arithmetic. But that burst was only half served, since the leader's host took 4 cores, so there was less to replay.
 The other two witnesses had fallen behind in the import, and were ready after 34 and 58 s.
 
-**A slow leader stays.** In that run a transfer took 64 at 120,000, while the standby's host took nothing. The witnesses replace a leader that is silent or holds writes back, but not one that is slow at everything. How much does it gain to stop such a leader by hand?
+A second run, on 86cf1420 and after a whole burst, took **27.8 s.** The witnesses loaded in 4.6 to 5.4 s, and three had replayed after 10.
+But the standby had been killed in the middle of its first checkpoint, during which it writes no supplement. It came back with a state from early in the import, and borrowed the shard from the witnesses for 17.4 s. So the standby's disk decides such a start.
+
+**A slow leader stays.** In that run a transfer took 64 at 120,000, while the standby's host took nothing. The witnesses replace a leader that is silent or holds writes back, but not one that is slow at everything. [Another run](where-the-time-goes-on-separate-machines.md#what-stands-in-the-way) shows what that costs.
 
 ## Offers
 

@@ -12,7 +12,7 @@ One machine cannot answer these, since its hops take no time and it lacks the co
 
 ## What the machines allow
 
-They were virtual, with 8 cores. Traffic passes through tunnels that take 1.1 to 1.5 cores of each busy machine. A small program measured these, on the first of four clusters:
+They were virtual, with 8 cores. Traffic passes through tunnels that take 1.1 to 1.5 cores of each busy machine. A small program measured these, on the first cluster:
 
 | | |
 |---|---|
@@ -114,6 +114,38 @@ No machine was short of cores, so all mostly waited, and for the network.
 2. **Workers are stopped by two limits, and packets are the first.** A job is four messages, so the burst needs 182,000 packets a second at each of eight agents, where a machine passes 140,000. At 231,000 grants they passed 120,000 each, and a bare round trip to them took 9.
    With reads that end in `Drop` they passed 149,000, the round trip took 14, and 257,000 grants were served.
    The second limit is the number of workers. 25,000 of them do 364,000 jobs a second only if a job takes under 69 ms. With 24 agents and 24 loads no machine passed over 47,000 packets, but the hosts made a job take about 110, and 212,000 were served.
+
+## Again, with 86cf1420
+
+This build has a cheaper replay, new pacing of frames and cheaper workers. The machines were others, and their hosts took more. These are all the runs.
+
+| a transfer | served | typical | p99 | seconds until half, 90% and all parts had finished | cores taken: leader; witnesses; loads |
+|---|---|---|---|---|---|
+| direct, at 120,000 | all | 30 to 46 | 65 to 100 | 10.03, 10.04, 10.04 | 1.6; 0.1 to 4.2; 0.2 to 3.1 |
+| the same, on machines chosen anew | all | 22 to 34 | 36 to 67 | 10.02, 10.02, 10.02 | 0.9; 0.1 to 4.0; 0.2 to 3.3 |
+| the same, traced | all | 25 to 74 | 61 to 223 | 10.13, 10.50, 10.50 | 0.5; 0.1 to 2.8; 0.1 to 4.9 |
+| the floor, without its first part | all | 18 to 19 | 29 to 34 | | 0.5 to 0.8; to 1.9; to 1.7 |
+| direct, in the burst | 393,700 | 31 to 40 | 83, 85, 991, 4,129 | 11.6, 18.3, 18.3 | 1.0; 0.1 to 4.9; 0 to 1.7 |
+| chosen anew | 393,900 | 22, 22, 23, 41 | 39, 40, 56, 3,768 | 10.08, 18.25, 18.25 | 0.2; 0 to 3.6; 0.1 to 2.3 |
+| traced | 365,500 | 25 to 1,040 | 49 to 6,226 | 12.9, 20.3, 20.3 | 0.4; 0 to 2.1; 0.2 to 3.8 |
+| the floor, without its first part | | 27 to 32 | 59 to 174 | | 0.5 to 1.0; to 4.6; to 2.0 |
+| workers, at 120,000 | 118,800 | 67 to 130 | 291 to 446, and three over 680 | 10.3, 16.5, 25.9 | 0.2; 0.5 to 4.7; 0.4 to 4.0; agents to 4.5 |
+| workers, in the burst | 186,700 | 3,342 to 20,972 | 6,291 to 27,525 | 25.2, 39.1, 40.9, and not all jobs started | 0.3; 0.5 to 4.7; 0.2 to 3.0; agents to 2.7 |
+
+Our scripts stopped the servers before the traced run's backlog had gone, and before the floor's first part had ended. So those calls failed, and we used no trace.
+
+In the run on machines chosen anew, a batch took 5.6 ms to its certificate at 120,000 and 5.5 in the burst. A witness then had its echoes and began to replay 1.5 ms after the proposal came, had replayed at 2.0 and signed at 2.4.
+The leader computed on 1.0 and 1.4 cores, sent on 0.4, and its tunnel took 1.2 and 1.4. A witness's were 0.9 and 1.3, 0.6, and 0.9 and 1.0, and it was in a write for 44% of the time. The last part again had the hottest record.
+So **with a quiet leader and quiet loads, the burst costs a typical transfer nothing,** and 22 ms is 1.4 times the limit. The hosts differed too much to say what the changes gained.
+
+## What stands in the way
+
+- **The five hops,** at 75 to 82% of a transfer. Fewer batches, frames or offers [gained nothing](limits-on-separate-machines.md#offers). Only fewer hops in a row would: [votes straight to clients](votes-to-clients.md) save one,
+  and a sync that ran beside the [echoes](echo.md) would hide about 1 ms of each round. Both change what a witness's or a leader's signature means, and neither was built.
+- **The hottest record,** which needs rounds of 7.3 ms where the quickest were 11. Under held locks it will stay behind on such a network. `Apply` and [early commits](early-commits.md) need no round for each hand-off.
+- **A slow leader.** In one run a transfer took 20 to 29 under a leader whose host took 0.1 cores. We killed it, and under a standby whose host took 4.8 it took 133 to 195. Nothing moves the lead away from such a host.
+  A leader could resign when its host takes much and a standby is ready. But the hosts changed within minutes, and each change of leader costs about 100 ms, so that needs a rule against taking turns. It was not built.
+- **Behind agents, the packets of an agent's machine, and then the number of workers.** The workers' own processes also started their jobs up to 15 ms late at the p99 on quiet hosts.
 
 ## What did not help, and wrong guesses
 

@@ -10,4 +10,4 @@ It needs a busy client whose link to the leader is some milliseconds slower than
 
 **Fix.** A frame goes whole whenever a later one of its session does. Naming the later one too would save bytes, but a leader could then sit on it for one more round before its log showed that.
 
-`TestAShortOfferBehindALongOneBlamesNoLeader` had the same record and complaint. We found the cause by reading, so only the lack of such records in later runs ties it to the ones above.
+`TestAShortOfferBehindALongOneBlamesNoLeader` had the same record and complaint. We found the cause by reading, so only this ties it to the runs above: none of a dozen later ones had such a record.
