@@ -483,8 +483,10 @@ func (r *Request) undecided(result error) {
 	})
 }
 
-// citeHome runs in a pin's turn, once the home has ended.
+// citeHome runs in a pin's turn, once the home has answered. After a post, the home's own end may still come meanwhile.
 func (l *leg) citeHome() {
+	l.whole.mu.Lock()
+	defer l.whole.mu.Unlock()
 	home := l.whole.legs[0]
 	l.session().Cite(home.shard, home.latest)
 }
