@@ -40,3 +40,9 @@ type patient struct {
 }
 
 func (p patient) Go(work, done func()) { p.Env.Go(work, func() { p.r.WhenIdle(done) }) }
+
+// prompt is the Env whose work is done at once.
+func (r *Replica) prompt() core.Env {
+	p, _ := r.env.(patient) // as Attach has made it
+	return p.Env
+}

@@ -27,6 +27,22 @@ type loaded struct {
 	disk   *memfs.Disk
 	op     uint64
 	wrote  int // times that a checkpoint has grown or ended
+
+	slow, busy time.Duration // what each job takes the disk, and what all have taken
+	jobs       []job
+}
+
+type job struct {
+	ends time.Duration
+	done func()
+}
+
+func (s *loaded) Go(work, done func()) {
+	if work(); s.slow == 0 {
+		done()
+		return
+	}
+	s.jobs, s.busy = append(s.jobs, job{s.now + s.slow, done}), s.busy+s.slow
 }
 
 const records = 800
@@ -73,6 +89,9 @@ func (s *loaded) checkpoint() uint64 {
 // run adds a batch every 10 ms, and counts it as its share of so many bytes a second.
 func (s *loaded) run(d time.Duration, perSecond int) {
 	for end := s.now + d; s.now < end; s.now += time.Second / 100 {
+		for ; len(s.jobs) > 0 && s.jobs[0].ends <= s.now; s.jobs = s.jobs[1:] {
+			s.jobs[0].done()
+		}
 		s.log.Stamp()
 		s.r.Grew(perSecond / 100)
 		s.r.Step()
@@ -140,6 +159,32 @@ func TestTheLogStaysBoundedUnderALastingPeak(t *testing.T) {
 		s.run(time.Second/100, 100*perBatch)
 		if logged := int64(s.log.Ledger.Tip().Index-s.checkpoint()) * perBatch; logged > 2*size && s.now > 3*time.Second {
 			t.Fatalf("%d MiB of log follow a checkpoint of %d", logged/mib, size/mib)
+		}
+	}
+}
+
+func TestASupplementLeavesASlowDiskToTheLogAndStillEnds(t *testing.T) {
+	s := newLoaded(t)
+	for n := range 300 {
+		s.write(n)
+	}
+	s.r.Grew(4 * mib)
+	before, began := s.r.Store.Supplemented(), s.now
+	for s.slow = 50 * time.Millisecond; s.r.Store.Supplemented() == before && s.now < began+10*time.Second; {
+		s.run(time.Second/100, 2*mib)
+	}
+	if took := s.now - began; s.r.Store.Supplemented().Index <= before.Index || s.busy > took/3 {
+		t.Errorf("it took the disk for %v of %v, and left the supplement %v", s.busy, took, s.r.Store.Supplemented())
+	}
+}
+
+func TestACheckpointRestsOnASlowDiskOnlyWhileItKeepsPaceWithTheLog(t *testing.T) {
+	for perSecond, rests := range map[int]bool{0: true, 9 * mib: false} {
+		s := newLoaded(t)
+		s.runUntilSaving()
+		s.slow = 50 * time.Millisecond
+		if s.run(time.Second, perSecond); (s.busy <= time.Second/3) != rests {
+			t.Errorf("beside %d bytes of log, it took the disk for %v of a second", perSecond, s.busy)
 		}
 	}
 }

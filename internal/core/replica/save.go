@@ -23,6 +23,11 @@ const (
 	mostPerStep = 256 << 10
 	// mostToKeepUp replaces that for a save that has fallen behind the log.
 	mostToKeepUp = 3 << 20
+	// A save rests this many times as long as its last write took. So a disk that slows down is left to the log.
+	// See journal/stalls.md.
+	restPerWrite = 3
+	// longestRest is for a disk that has hung, and works again.
+	longestRest = time.Second
 )
 
 // save is a checkpoint or a supplement of the node's own, while it is written.
@@ -34,7 +39,8 @@ type save struct {
 	written  bool
 	asked    bool // a peer copies it
 	due      time.Duration
-	size     int64 // so far
+	rested   time.Duration // when its rest ends
+	size     int64         // so far
 }
 
 func (c *save) abort() error {
@@ -63,14 +69,14 @@ func (r *Replica) open(c *save, open func() (core.StateWriter, error)) {
 func (r *Replica) forSave(c *save, work func() error, done func()) {
 	var refused bool
 	supplement := c == r.supplementing
-	r.onDisk(&c.busy, func() error {
+	r.timedOnDisk(&c.busy, func() error {
 		err := work()
 		if refused = supplement && errors.Is(err, core.ErrGone); refused {
 			return nil
 		}
 		return err
-	}, func() {
-		if refused {
+	}, func(took time.Duration) {
+		if c.rested = r.env.Now() + min(restPerWrite*took, longestRest); refused {
 			c.covers = backlog{} // or it would be due again at once
 			r.abandon(c)
 		}
@@ -108,9 +114,15 @@ func (r *Replica) stepSave(c *save) {
 		if certified {
 			r.commit(c)
 		}
-	case !waits && (r.env.Now() >= c.due || c.size < perLogged*r.tail || crowded):
+	case !waits && r.mayWrite(c, crowded || c.size < perLogged*r.tail):
 		r.writeChunks(c)
 	}
+}
+
+// mayWrite lets only a checkpoint go without its rest. It bounds the log and peers wait for it, where a supplement only shortens a start.
+func (r *Replica) mayWrite(c *save, behind bool) bool {
+	now := r.env.Now()
+	return (behind || now >= c.due) && (now >= c.rested || c == r.saving && (behind || c.asked))
 }
 
 func (r *Replica) writeChunks(c *save) {
@@ -174,14 +186,23 @@ func (r *Replica) wrote() {
 
 // onDisk runs work with *busy set. A disk that fails stops the node.
 func (r *Replica) onDisk(busy *bool, work func() error, done func()) {
+	r.timedOnDisk(busy, work, func(time.Duration) { done() })
+}
+
+// timedOnDisk also says how long the work took, without the wait for the ledger.
+func (r *Replica) timedOnDisk(busy *bool, work func() error, done func(took time.Duration)) {
 	var err error
 	*busy = true
-	r.env.Go(func() { err = work() }, func() {
-		if err != nil {
-			r.env.Fail(fmt.Errorf("checkpoint: %w", err))
-			return
-		}
-		*busy = false
-		done()
+	began := r.env.Now()
+	r.prompt().Go(func() { err = work() }, func() {
+		took := r.env.Now() - began
+		r.WhenIdle(func() {
+			if err != nil {
+				r.env.Fail(fmt.Errorf("checkpoint: %w", err))
+				return
+			}
+			*busy = false
+			done(took)
+		})
 	})
 }
