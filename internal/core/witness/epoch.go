@@ -106,7 +106,9 @@ func (w *Witness) enter(leader wire.Leader, failures int) {
 	if b := w.round.lastEcho; b != nil && w.Ledger.Has(b.Position) {
 		w.passOn(b)
 	}
-	w.round.reset()
+	if w.round.reset(); len(w.disk.ahead) > 0 {
+		w.saveTruncation()
+	}
 	w.leases.EndEpoch()
 }
 
