@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
-	"syscall"
 	"time"
 )
 
@@ -36,9 +35,6 @@ const (
 	Used                  // see Usage
 	Stolen                // nanoseconds that the host has taken from the machine, on Linux
 	Collected             // when a garbage collection ended
-	Computed
-	Turned
-	Syncing
 )
 
 // Message is one that a round waits for.
@@ -114,11 +110,6 @@ func Note(kind Kind, values ...int64) {
 
 // Disk ends a request to the disk, which began at a time from Now.
 func Disk(call DiskCall, began int64) {
-	if hangs && began%3e9 < 7e8 {
-		ts := syscall.NsecToTimespec(7e8 - began%3e9)
-		for syscall.Nanosleep(&ts, &ts) != nil {
-		}
-	}
 	if Now()-began >= int64(slow) {
 		Note(SlowDisk, int64(call), began)
 	}

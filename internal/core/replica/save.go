@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/lockledger/lockledger/internal/base/trace"
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/core/ledger"
 )
@@ -123,7 +122,7 @@ func (r *Replica) stepSave(c *save) {
 // mayWrite lets only a checkpoint go without its rest. It bounds the log and peers wait for it, where a supplement only shortens a start.
 func (r *Replica) mayWrite(c *save, behind bool) bool {
 	now := r.env.Now()
-	return (behind || now >= c.due) && (trace.Lever(15) || now >= c.rested || c == r.saving && (behind || c.asked))
+	return (behind || now >= c.due) && (now >= c.rested || c == r.saving && (behind || c.asked))
 }
 
 func (r *Replica) writeChunks(c *save) {

@@ -106,9 +106,7 @@ func (w *Witness) enter(leader wire.Leader, failures int) {
 	if b := w.round.lastEcho; b != nil && w.Ledger.Has(b.Position) {
 		w.passOn(b)
 	}
-	if w.round.reset(); len(w.disk.ahead) > 0 {
-		w.saveTruncation()
-	}
+	w.round.reset()
 	w.leases.EndEpoch()
 }
 

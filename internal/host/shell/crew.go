@@ -1,17 +1,8 @@
 package shell
 
-import "github.com/lockledger/lockledger/internal/base/trace"
-
-func kick() {
-	if trace.Lever(4) {
-		go func() {}()
-	}
-}
-
 // beside runs f on another goroutine, which Close waits for. It prefers one that has
 // worked before: a new one must first grow its stack, which delays a round by tens of microseconds.
 func (s *Shell) beside(f func()) {
-	defer kick()
 	select {
 	case s.jobs <- f:
 		return

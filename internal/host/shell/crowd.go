@@ -3,7 +3,6 @@ package shell
 import (
 	"sync"
 
-	"github.com/lockledger/lockledger/internal/base/trace"
 	"github.com/lockledger/lockledger/internal/core"
 )
 
@@ -29,22 +28,15 @@ func (c *crowd) seat(l *Loop, p core.Peer) (_ *poller, leave func(), err error) 
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.room > 0 && !trace.On() {
+	if c.room > 0 {
 		c.room--
 		return nil, c.vacate, nil
 	}
-	c.next = (c.next + 1) % max(1, len(c.pollers)/2)
+	c.next = (c.next + 1) % len(c.pollers)
 	if c.pollers[c.next] == nil {
 		c.pollers[c.next], err = newPoller(l)
 	}
 	return c.pollers[c.next], func() {}, err
-}
-
-func (l *Loop) polls() bool {
-	if _, leader := l.core.(core.Screener); leader {
-		return trace.Lever(1)
-	}
-	return trace.Lever(2)
 }
 
 func (c *crowd) vacate() {

@@ -85,7 +85,7 @@ func (p *poller) run() {
 				continue
 			}
 			var err error
-			if lot, err = k.gather(lot, clientLot, false); !errors.Is(err, errDry) || k.conn.socket.spent() || k.conn.receiving.midway() || !p.loop.polls() {
+			if lot, err = k.gather(lot, clientLot, false); !errors.Is(err, errDry) || k.conn.socket.spent() || k.conn.receiving.midway() {
 				ends = append(ends, func() { p.release(k, err) })
 			}
 		}

@@ -4,8 +4,6 @@ import (
 	"crypto/subtle"
 	"errors"
 	"slices"
-
-	"github.com/lockledger/lockledger/internal/base/trace"
 )
 
 // A segment's slots hold a second copy of each of its last two writes, so that a bad sector there costs no refill,
@@ -65,9 +63,6 @@ func invert(b []byte) {
 func (s *Store) writeCopy(g *segment, write []byte) (fits bool, err error) {
 	if recordHeaderSize+int64(len(write)) > g.slots.size {
 		return false, nil
-	}
-	if trace.Lever(9) {
-		return true, nil
 	}
 	at := &g.slots.at
 	at[0], at[1] = at[1], at[0]

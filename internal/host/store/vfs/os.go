@@ -89,7 +89,6 @@ func (f osFile) Truncate(size int64) error {
 
 func (f osFile) WriteAt(b []byte, offset int64) (int, error) {
 	defer trace.Disk(trace.Write, trace.Now())
-	throttle(len(b))
 	return f.File.WriteAt(b, offset)
 }
 
