@@ -3,6 +3,7 @@ package shell
 // beside runs f on another goroutine, which Close waits for. It prefers one that has
 // worked before: a new one must first grow its stack, which delays a round by tens of microseconds.
 func (s *Shell) beside(f func()) {
+	defer letGo()
 	select {
 	case s.jobs <- f:
 		return
@@ -22,3 +23,7 @@ func (s *Shell) beside(f func()) {
 }
 
 const maxIdlers = 8
+
+// letGo follows the waking of a goroutine that should run beside its waker. Go keeps the last one woken for the waker's own thread,
+// and another thread first sleeps for over 50 µs before it takes that one. So an empty one takes its place. See journal/round-hand-offs.md.
+func letGo() { go func() {}() }
