@@ -15,6 +15,8 @@ const (
 	// Batches are at least this far apart, or half as far for one that hands a record on by an early commit.
 	// Witnesses sync each batch, which takes about this long, so closer ones would only wait there.
 	batchGap = 900 * time.Microsecond
+	// Witnesses that take longer over a batch get that long, up to this. Beyond it they sync several at once, and a wait for the next costs more than it spares.
+	longestGap = 1200 * time.Microsecond
 	// An idle leader still cuts a batch this often, to show that it lives and to move log time. No offer waits longer for its batch.
 	idleEvery = 50 * time.Millisecond
 	// A certificate goes into the log this often.
