@@ -1,7 +1,7 @@
 // Package election is a witness's choice of who should lead its shard. Safety never
 // depends on the choice, but witnesses that choose alike open an epoch sooner.
 //
-// A view change names the coordinator that most pre-votes do. Among those that answer, a witness
+// A view change names the coordinator that most pre-votes do, or in a tie the present leader. Among those that answer, a witness
 // prefers, in this order:
 //
 //   - one that has not cheated;

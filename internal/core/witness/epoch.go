@@ -149,7 +149,7 @@ func (w *Witness) split() bool {
 	}) < w.shard.Quorum()
 }
 
-// preVoted returns the leader that most pre-votes name, once f+1 pre-vote to leave the epoch.
+// preVoted returns the leader that most pre-votes name, once f+1 pre-vote to leave the epoch. The present leader wins a tie.
 func (w *Witness) preVoted() (leader wire.Leader, ok bool) {
 	var preVotes []wire.Leader
 	for n := range w.peers {
@@ -168,6 +168,9 @@ func (w *Witness) preVoted() (leader wire.Leader, ok bool) {
 		if votes[preVote] > votes[leader] {
 			leader = preVote
 		}
+	}
+	if votes[w.epoch.leader] == votes[leader] {
+		leader = w.epoch.leader // a witness that has just started names whichever it has heard first
 	}
 	return leader, true
 }
