@@ -50,6 +50,11 @@ A write took 0.72 ms, and 0.13 more passed before the next, where batches came e
 
 Each countersignature says how long its witness took. So the gap now follows that of the one that completes a certificate, between 0.9 and 1.2 ms. We timed only the fixed 1.2, which is what it comes to on this machine.
 
+## A bug that the new timing showed
+
+One simulated test failed with the new pace, and another with [the saves' rests](stalls.md). In both, a witness's restart moved the lead to another coordinator.
+A witness that has just started pre-votes for whichever coordinator it has heard first, and a tie went to the witness with the lower number. The present leader now wins a tie.
+
 ## Dropped on paper
 
 - **Storing before the echoes,** and signing after them, would take a hop out of the round. But after a reboot a witness could not tell an echoed batch from a rival. With a fork and f old disks, an epoch could then choose the wrong one.

@@ -10,7 +10,7 @@ go run ./internal/lab/timeline /dev/shm/t
 
 Each process notes every step of every batch, and the load notes which batches served each transfer. So each transfer's time is split by what it really waited for.
 The tables are one run of bc833239, in which the host took under 0.1 cores. A second quiet run was 8% slower at 120,000 grants a second, and 17% in the burst. The trace's own cost is in the figures.
-Four more runs lost 3 to 9 cores to the host, and compare nothing. Times are in ms.
+Four more runs lost 3 to 9 cores to the host, and compare nothing. [Separate machines](where-the-time-goes-on-separate-machines.md) have their own page. Times are in ms.
 
 ## The time taken, and the limit
 
@@ -21,7 +21,7 @@ The load arrives at a fixed rate for 25 s, and all of it was served. So the job'
 | at 120,000 | 8.6 | 13.7 | 16 | 4.9, 7.3, 11 | 3.3 | 2.6 |
 | in the burst of 400,000 | 14.5 | 27.6 | 153 | 6.7, 10.3, 12 | 3.8 | 3.8 |
 
-The **limit** counts only what a round must do in a row, each at the best speed that we have measured for it alone:
+The **limit** counts only what a round must do in a row, each at about the best speed that we have seen for it alone. It is arithmetic, and not a run.
 
 | | ms |
 |---|---|
@@ -94,4 +94,20 @@ The leader's were busy for 22% and 42%, and 37% and 30%. For the rest of a round
 - **The slowest hundredth at 120,000 met the leader's collector.** In three runs with a million records, 40, 57 and 66% of them overlapped a collection there, against 2% of all transfers. A majority hides a witness's.
 - **The slowest hundredth in the burst met the load's collector,** which runs once: 52, 73 and 74% of them, against 1%.
 - **The slowest thousandth in the burst all queued for a hot account.** That changes hands once a round, and falls behind while a round is over about 6.7 ms.
-- **Stalls are the shared disk's.** In the one run that had them, the syncs of all five witnesses took 10 to 80 ms at once, for 6 s. Meanwhile every node went on writing supplements, at 26 MB a second.
+- **Stalls are the shared disk's.** In the one run that had [them](stalls.md), while the host took about 3 cores, the syncs of all five witnesses took 10 to 80 ms at once, for 6 s. Meanwhile every node went on writing supplements, at 26 MB a second.
+
+## What was done about it
+
+| the table showed | what changed | what it gained by itself |
+|---|---|---|
+| The leader's collector made half of the slowest hundredth. | The undo's steps have no pointers, which were 22 MB to scan. | Its share fell from 40 to 66% to 21 to 46%, on another machine, though it now runs more often. |
+| Jobs waited for threads that were idle. | [Another thread may take one at once.](round-hand-offs.md) | 3% of the median at 120,000, and 5% in the burst |
+| A batch waited for the write before. | [Batches follow the witnesses' pace.](round-hand-offs.md#the-write-before) | 2% at either rate |
+| Saves crowded a slow disk. | [They rest.](stalls.md) | A p99 of 24 in place of 61, on an imitated one |
+
+## What stands in the way
+
+- **The disk is a quarter of a transfer, and sets the batches' pace, which is over another quarter.** A sync takes 0.6 to 0.75 ms, while five share one device that takes them in turn. Two writes at once gained nothing, and no copy at all only 4%. Witnesses with disks of their own would not queue so.
+- **No other step is much over a ninth of a transfer.** Of twelve safe levers that we timed by the step, none gained over 3% at 120,000.
+- **The leader's collector still marks for about 4 ms,** over some 23,000 objects, most of which the program has from its start. Only less garbage makes it rarer.
+- **In the burst the p99 is the load's collector,** which still met 46 to 60% of the slowest hundredth. The p99.9 is the hottest account, which needs a round under 6.7 ms and has about 7.
