@@ -25,6 +25,8 @@ Each is one run on a busy machine, against three witnesses.
 | 2 million | 128 bytes | 1,059 MiB, 4.4 s | 759 MiB, 4.2 s |
 | 500,000 | 1,024 bytes | 1,028 MiB, 3.7 s | 398 MiB, 3.9 s |
 
+Eight million records of 128 bytes took **2,208 MiB** and 16 s, in one run on a quiet machine, just after an import and a peek.
+
 That is about 250 bytes a record and 280 MiB besides. Of the 250, 192 are the record with its last entry, which a replay does need. `export` and `restore` still hold the values.
 
 **Peeks came later, and at first hashed values.** That was [a bug](bugs/backup-blames-a-peek.md). If a root differs in an outline, the backup starts again with whole ledgers, and only those accuse.

@@ -44,6 +44,13 @@ The first row misses the target at worst in every run. It is the first of each r
 **A third of that job's replay was the growth of lists,** each doubled from a batch's usual size, and the collection that this set off. The ledger now makes their room at once, when it has admitted a request of over 256 records.
 `BenchmarkNettingJob` went from 20 to 11 ms on a crowded machine, and from 42 to 29 for a job that makes its records. It allocates 1.3 MB in place of 9.
 
+| `Apply` in one shard, two runs of eight jobs each | the job | the other client's wait: median | worst |
+|---|---|---|---|
+| before; the host took 1.4 cores from the first | 89, 62 ms | 39, 21 ms | 81, 36 ms |
+| after | 55, 55 ms | **15, 16 ms** | 31, 55 ms |
+
+**The worst job still misses 30 ms.** We suspect the first, which makes 10,000 records in a new process whose memory has never been touched. The benchmark does not say which it was.
+
 Through an agent on the network, with every check, on four cores of a busy machine that the cluster shared:
 
 | | `apply` | `update` |

@@ -39,6 +39,14 @@ So the floor's 0.73 is about the least for these entries. At 120,000 grants a se
 | "Fetch a crowd's part writers together" | 1.00 | 1,000 clients **0.90** |
 | "Make room for a wide request's steps at once" | | an `Apply` of 10,000 legs **0.54**, and 0.70 if it makes its records |
 
+All of them together, against the start:
+
+| the main job | `half-transfers` | `only-writes` | `warm-records` | `uneven-values` | `many-records` | `netting` | 1,000 clients | the main job, left on one core |
+|---|---|---|---|---|---|---|---|---|
+| 0.87 | 0.87 | 0.86 | 0.87 | 0.86 | 0.93 | 0.96 | 0.97 | 0.92 |
+
+So the small gains do not add up as their rows say, and a crowd has gained little.
+
 ### Lent memory
 
 Each part was written into its writer's buffer and then copied into new memory. [Twice before](replay-rebuilt.md#lean-witnesses) we had not dared to reuse that memory, since results, links and checkpoints read a part at any later time.
@@ -82,6 +90,9 @@ The start and the build up to "Send a leader's parts from the memory in which th
 | before | 1.5 | 12, 18 | 25, 47 | 578 | 1,510 |
 | after | 0.2 | 9.2, 15 | 17, 31 | 679 | **1,389** |
 
+Three later pairs had a quieter host, and the other work of the same days in the new build. They are [the runs of a start](starts-and-returns.md#again-with-lent-memory).
+The largest node had 1,350 to 1,379 MiB against 1,448 to 1,490. The p99s overlap: 13.4 to 13.8 ms against 13.2 to 24 at 120,000, and 25 to 31 against 26 to 70 in the burst.
+
 ## Traffic that it handles badly
 
 The first column is the benchmark's, for the start, where the main job took about 1.6. The others are one run of each build in those clusters, on a million records or fewer.
@@ -118,5 +129,5 @@ These were timed only as bounds, in "Time bounds on reusing parts' memory …":
 
 ## What stands in the way
 
-A grant now takes about 0.85 of its earlier time, or 1.2 µs by arithmetic, against the least of 0.74. No function has a tenth of what is left, and the three pages at random cannot be hidden on this machine.
+A grant now takes about 0.87 of its earlier time, or 1.2 µs by arithmetic, against the least of 0.74. No function has a tenth of what is left, and the three pages at random cannot be hidden on this machine.
 [A transfer in the burst](where-the-time-goes.md#what-a-transfer-waits-for) waits for replays during 1 ms of its 14.5, so even the floor's replay would take off under half a millisecond.

@@ -45,6 +45,26 @@ The later build also has the ledger's other changes. With only this one, a witne
 **The target of 20 s is missed,** by arithmetic: the burst's replay adds 5 s. No cluster of 30 million was run. Each process kept only three cores busy, so something still runs on one thread or waits for memory.
 There is a worse case too. A standby writes no supplement while it writes a checkpoint, which at that size takes two minutes. A kill near the end of one leaves it 15 s more to replay.
 
+## Again, with lent memory
+
+3a1a9645 took turns with 4c2b65b2, which has [a faster replay](replay-by-pages.md), on another such machine. The job had 8 s before its burst.
+
+| | witnesses have loaded | the third has replayed | the standby leads | service | cores taken |
+|---|---|---|---|---|---|
+| before | 1.3 to 1.9 s | 6.4 | 6.9 | 7.0 | 1.4, so it compares nothing |
+| after | 1.4 to 2.0 | 5.6 | 6.3 | **6.4** | 0.2 |
+| before | 1.2 to 1.8 | 5.3 | 5.7 | 5.8 | 0.1 |
+| after | 1.3 to 1.7 | 5.6 | 6.1 | **6.2** | 0.4 |
+| before | 1.3 to 1.7 | 5.5 | 6.1 | 6.2 | 0.4 |
+| after | 1.2 to 1.8 | 5.3 | 6.1 | **6.2** | 0.1 |
+
+**The target of 7 s is met there, but by both builds, and no gain shows.** So the difference from 7.2 and 7.8 s is the machine's, or the host's. We had expected half a second from the replay.
+A start stays on one core, where the benchmark gains only 8%, and that is within these runs' spread. What is left is 1.7 s of loading, 3.7 of replay, and 0.4 to 0.8 for the standby and the new epoch.
+
+`BenchmarkStart` loads from a real store. With 6 million records and as many grants in supplements it takes about 1.8 µs of processor time for each record, on a crowded machine.
+A fifth is the kernel's, for reading and for new memory. Each chunk then passes through three threads, and no function has a tenth.
+Leaving entries in their chunks until the record is made gained about 8% in three noisy pairs, and hashing an import's values together 6%. **Thirty million records were not run again, so 20 s is still not shown.**
+
 ## A witness that missed the burst
 
 Under the main job, two witnesses were paused for the burst's 10 s, and a third 8 s after their return. They had caught up after **6.8 s**, and the longest gap afterwards was **118 ms**. The host took 0.1 cores.
