@@ -57,6 +57,35 @@ Refusals had waited for long rounds, which that rule prevents. They now wait for
 
 The last row would refuse calls that have time for a job, so we left it. Eight other seeds of the first column had 36 to 84%.
 
+## On real processes
+
+The scenarios ran as CI runs them, on a quiet machine. Cells are shares of the capacity, for the jobs that fell due in each half second.
+
+| | the first 2 s | the mean of 10 s | the worst 2 s |
+|---|---|---|---|
+| `overload`, before | 46 90 88 91 | 90 | 79 |
+| after | 19 78 88 111 | 91 | 75 |
+| after | 42 88 94 87 | 85 | 78 |
+| `overload-patient`, before | 128 32 46 28 | 77 | 55 |
+| after | 24 19 9 13 | 57 | 16 |
+
+**So neither cure shows there, and the one patient run is worse.** We had no time for more runs, so we do not know whether that is chance. Earlier surges had ranged from 26 to 113%.
+The scenario makes half a million workers after its clock has started, and an earlier trace showed no answer for 400 ms at that point. So we think that it begins with a stall, after which all that is due comes at once.
+
+The simulator shows the same hole if answers are held for 500 ms as the overload begins. The windows then fill while nothing can be learnt, and 24,000 requests join the queues of 3,000 records. Those take 2 s to dissolve, since writes keep their own window and go on at 140 to 180% of their peak.
+
+| 16 clients, 2 s, a stall of 500 ms | each half second |
+|---|---|
+| without the shorter queue | 205 43 11 0 34 106 10 131 |
+| **with it, as kept** | 242 51 11 10 52 177 124 110 |
+| and no window under 64 for contention | 241 80 12 12 34 205 113 105 |
+| or an outage's backlog counts once the line has grown by 16,384 | 259 36 0 0 1 197 77 122 |
+| or the oldest are refused after a quarter of their time | 214 35 34 34 34 35 37 109 |
+| or writes beyond their share of the window are refused | 259 39 11 10 80 202 112 93 |
+| or writes get a quarter of the window, with no floor of 64 | 263 35 11 10 67 206 98 85 |
+
+None fills the hole, so none is kept. The commit "Try five ways to serve an overload that begins with a stall" has them. Refusing the oldest is worst, since the door then stays open and every write gets in.
+
 ## What is left
 
 - In the last column no answer came at all for 90 ms, while each client sent 50 small frames. A client cannot tell that from a pause, in which it must go on sending.

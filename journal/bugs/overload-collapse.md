@@ -194,3 +194,7 @@ In four such pauses 2,543 to 2,578 succeeded, against 2,842 to 2,933 before the 
 ## A door that stays shut
 
 [The journal](../overload-door.md) has that change. Ten times the peak no longer collapses. **The bug stays open,** since the two scenarios still missed 70% in three runs of six.
+
+## Locks
+
+The scenarios also [overload their 5,000 records](../overload-of-locks.md). A steady overload of locks no longer collapses in the simulator: `TestAnOverloadOfLocksKeepsItsGoodput`. **The bug stays open,** since one that begins with a stall still does for 2 to 4 s.
