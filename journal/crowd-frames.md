@@ -36,7 +36,7 @@ Cells are a transfer's p50 and p99.
 | there, a longer wait, and no frame leaves in the midst of a wave | 8.5, 12.9 | | 12.2, 18.2 |
 
 A commit waits 0.35 ms for its frame. We guessed that a frame often left by the clock just before the woken callers answered. The last row rules that out, and the wait stayed at 0.38. With no waiting for company at all it was 0.29, so most of it is the wave itself.
-The third row did not repeat, so "Send a busy client's frames after each delivery's wave, and fewer of them in a crowd" was taken back, but for the crowd's part.
+The third row did not repeat, so **the last row gains nothing that we can show here.** It is in the product all the same. When we took it out again, `TestOverloadKeepsItsGoodputAndEnds` failed, with 98.6% of a light load served after the overload, where it wants 99. We think that fewer small frames help its thin links.
 
 ## 250 clients in four processes
 
