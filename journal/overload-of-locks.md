@@ -40,6 +40,8 @@ These are from the simulator, with four clients of one process. The peak is the 
 The third row swings because writes keep a window of 64 whatever happens, and pass the reads. Only the door can hold them back, and it was open since the rounds were short.
 Law A changed nothing in these runs, and took one of eight seeds on thin links from 41,000 jobs a second to 29,000. It is not kept.
 
+Eight seeds of the final rule had 89 to 106% in the third and fourth seconds, with 800 records and 2 s. Patient workers flat out lose nothing by it: on 800 records 4,000 of them got 11,000 jobs a second against 8,700, and three other mixes gained 3 to 5%.
+
 ## The first moments
 
 At three times the capacity, the queue grows twice as fast as time passes. So when the first answer is 55 ms late, what has been sent since will wait for 170 ms, and nothing in flight can finish in 250.

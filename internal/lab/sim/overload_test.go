@@ -277,7 +277,7 @@ func TestOverloadOnVeryThinLinks(t *testing.T) {
 	}
 }
 
-// Windows that have never been tried let in far more than could finish in time, and a third of the first second was served. Eight seeds now have 62 to 90%.
+// Windows that have never been tried let in far more than could finish in time, and a third of the first second was served.
 func TestTheFirstMomentsOfAnOverloadAreNotLost(t *testing.T) {
 	lengthy.Test(t)
 	t.Parallel()
@@ -294,7 +294,7 @@ func TestTheFirstMomentsOfAnOverloadAreNotLost(t *testing.T) {
 // Here the locks are the limit, long before the links. Waiters take no room in a window, so they piled up, and after a second nothing succeeded.
 func TestAnOverloadOfLocksKeepsItsGoodput(t *testing.T) {
 	lengthy.Test(t)
-	const peak = 11_500 // the most that 250 to 2,000 patient workers got from 0.5.0's window
+	const peak = 11_500 // the most that 250 to 2,000 patient workers got from a window that ignored locks
 	for _, deadline := range []time.Duration{250 * time.Millisecond, 2 * time.Second} {
 		t.Run(fmt.Sprint(deadline), func(t *testing.T) {
 			t.Parallel()
