@@ -291,7 +291,14 @@ func TestACheckFindsABookThatIsNotTheLogs(t *testing.T) {
 	name, other := b.name("acct/", 0), b.name("other/", 0)
 	b.decide(b.name(wire.OncePrefix+"a", 0)[1:], name)
 	b.decide(b.name(wire.OncePrefix+"b", 0)[1:], other)
+	earlier := func(by time.Duration) func(*scribe, *follow.Step) {
+		return func(_ *scribe, step *follow.Step) {
+			step.When = follow.When{Earliest: step.Earliest.Add(-by), Latest: step.Earliest.Add(-by)}
+		}
+	}
 	for want, forge := range map[string]func(*scribe, *follow.Step){
+		"":                earlier(wire.ClocksAgree), // as an honest keeper's may be, whose replay began elsewhere
+		"another time":    earlier(wire.ClocksAgree + 1),
 		"too few commits": func(s *scribe, _ *follow.Step) { s.wanted = map[string]bool{name: true} },
 		"another time than the log": func(_ *scribe, step *follow.Step) {
 			step.When = follow.When{Earliest: time.Unix(1, 0), Latest: time.Unix(1, 0)}
@@ -306,7 +313,7 @@ func TestACheckFindsABookThatIsNotTheLogs(t *testing.T) {
 		d, unproved := writer.take()
 		check(t, errors.Join(err, unproved))
 		check(t, shelfOf(a, 0).save(&d.footer, d.content()))
-		if _, err := Check(t.Context(), a); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := Check(t.Context(), a); (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
 			t.Errorf("the check gives %v, and not %q", err, want)
 		}
 	}

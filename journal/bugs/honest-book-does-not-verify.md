@@ -1,0 +1,12 @@
+# `verify` refused an honest book
+
+**Found by** an independent test, in a record whose archive saved a file every second and was killed now and then.
+
+**How it showed.** `lockledger verify` on the archive said that "the book has another time than the log". The two times were 0.15 ms apart.
+
+**Cause.** A batch without a certificate of its own is dated no earlier than the last certified one, if that moves it by 100 ms at most. The keeper starts a replay for each file, and so lacks that bound for the file's first batches. `verify` replays straight through, and has it.
+The check wanted the two dates to overlap, and each was a single instant.
+
+**Fix.** They may be 100 ms apart, which is what a single time stands for everywhere else. Carrying the bound from file to file would not have covered a keeper that starts from a saved state, which has none.
+
+**Test.** `TestACheckFindsABookThatIsNotTheLogs` has both sides of that limit. The archive of that run now verifies.
