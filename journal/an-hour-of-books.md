@@ -20,6 +20,9 @@ Why is not known: the hosts took the most then, and each node had grown from 1.8
 | 16 such statements at once, from the book's server | 4.6 s | |
 | a statement up to the present, from that server beside the load | 3 to 10 s, and none of 76 failed | |
 | `export --at`, 11 times beside the load | 37 to 170 s | 2 minutes: **missed** |
+| `export --at`, 30 minutes after a state, as in a thinned archive | 682 s, before the cure below | |
+| `claim` of the hour with no counts: 771 million calls | 22 minutes on 1.4 cores, and over 27 before it read only the records that have waiters | |
+| counting an hour in the keeper | 24 minutes and up to 5.5 GB for the first, which had 42 minutes of load | to keep up |
 | the log, and its tables of ids | 45.8 and 2.9 bytes a grant | |
 | a state | 0.88 GB at first, and 2.2 GB at the end | |
 | the book | 39 GB, or 1,000 bytes a transfer | |
@@ -31,7 +34,7 @@ It no longer does that. On a shorter log it went from 53 to 24 s. On this one it
 
 **The states used up the margin for bytes.** With 2.2 GB an hour, a month would have taken 57 a grant. States are now [compressed too](smaller-archives.md).
 
-**A question about the present waited for the book to replay a whole file of log,** which is 12 s of this load, on one core. [That now runs in stages](the-book.md#measured). A question about an earlier period does not wait.
+**A question about the present waited for the book to replay a whole file of log,** which is 12 s of this load, on one core. [That now runs in stages](the-book.md#measured), and on a machine of 32 cores three such questions took 1.0 to 2.7 s. A question about an earlier period does not wait.
 
 ## A month, by computation
 

@@ -42,4 +42,5 @@ Writing that down showed three more faults:
 | A wait is timed by the witnesses' clocks and its grant by the worker's. At 10 parts in a million, a day's wait would make a prompt grant 0.9 s late. | Under rules 5, one part in 2,000 of the wait is not charged. |
 
 **Measured.** `TestClaimsAddUpToOneThatIsReplayedWhole` has two shards and hours of a minute, direct and through a gateway. An agent's sessions are ordinary ones in the log, and have no case of their own.
-A claim over 744 hourly files took 1.0 s from a cold cache on four cores of a busy machine, beside a target of 5 s. The files were made up, each with 25,000 links, which take 2.4 MB an hour. No real hour of the main job was counted.
+A claim over 744 hourly files took 1.0 s from a cold cache on four cores of a busy machine, beside a target of 5 s. The files were made up, each with 25,000 links, which take 2.4 MB an hour. [A real hour](an-hour-of-books.md) takes 22 minutes to count.
+The meter reads only the steps of records that have waiters. That took a log of 11.4 million grants from 62 to 36 s, with the same counts.

@@ -18,3 +18,18 @@ An answer now goes on through up to 8 pages while it is short. The pages that we
 
 **A second one.** The first paced build gained nothing that a run could show, and its readers never caught up after an import. A crowd that was behind had spread over more pages than the sieve held, so each reader decoded them again.
 The sieve now goes by batch, with names packed tightly, and all answers go about equally far. So the crowd stays together, and its first reader sifts for all.
+
+## Measured
+
+`BenchmarkFeed` ran the main job on a machine of 32 cores, which the readers shared with the cluster. Each figure is one run, and each column is in the order of the runs.
+
+| readers | grants a second, flat out | a transfer's p99 at 120,000 a second |
+|---|---|---|
+| none | 548,000, 633,000, 650,000 | 20, 13, 15 ms |
+| 1,000 feeds on one client | 521,000, 598,000 | 58, 44 ms |
+| 1,000 feeds on 100 clients | 503,000, 599,000 | 33, 30 ms |
+
+**The target was that they do not slow the main job, and that is missed.** They take 5 to 8% of its peak, where an unpaced build took 7 to 24% in three earlier runs. But they double or treble its p99.
+Whether the witnesses or the readers' own process cause that was not separated.
+
+In none of those runs did the readers get through the import of 3 million records before the load ended, so there is no figure for their lag. After 400,000 records, at 20,000 grants a second on four busy cores, it was 0.3 to 0.5 s in the median.

@@ -33,6 +33,16 @@ A client leaves a witness whose answers show no new batch, since even an idle sh
 | from a probe's call until the last of 100 clients has it, at 40,000 | | p50 32 ms, p99 62 ms | 100 ms |
 | the same, flat out | | p50 55 ms, p99 134 ms | |
 
+On a machine of 32 cores, in three runs of the main job:
+
+| | no watcher | 25,000 names | target |
+|---|---|---|---|
+| grants a second, flat out | 573,000, 597,000, 719,000 | 546,000, 570,000, 636,000 | within 10%: met twice, and **missed** with 11.6% in the quietest run |
+| an event's p99 at 120,000 a second | | 35 ms | 100 ms |
+| the same, flat out | | 86, 73, 70 ms | |
+
+The watchers' own process shared the machine.
+
 **Left.**
 
 - [Many `Changes` loops](many-readers.md) are paced, so they lag where watches do not.

@@ -41,7 +41,7 @@
 // Its logs, in ledgers.tar.zst and ledgers-more.tar.zst, keep their undone batches and have up to eight snapshots each.
 // They fail if the ledger loses any use of a feature of rules 4. journal/fixture-of-rules-4.md says what they miss.
 //
-// books5.zip, and its like for later rules, is an archive of two shards with compressed log, a book and the counts of hours of four seconds.
+// books5.zip, and its like for later rules, is an archive of two shards with compressed log, a book and the counts of hours of four seconds. It has no saved state.
 // Beside it are a statement, a job, a peek and a claim with their proofs, and what the program answered. Before a release, this writes it:
 //
 //	go test ./internal/lab/compat -run NewBooks -freeze-books
