@@ -115,7 +115,7 @@ So each path is a new page of about 650 words, with the decisions in their order
 
 About twenty caveats of old releases stood in eight pages, where every new reader had to step over them. They are now on one page, which a new cluster's owner can skip.
 
-The glossary's first table had 67 words, and now has the 21 that everybody meets. *Claim*, *echo*, *job*, *cut* and *stamp* each had a second meaning. The manual now uses one, and the other is listed as a name in the code and the formats.
+The glossary's first table had 68 words, and now has the 21 that everybody meets. *Claim*, *echo*, *job*, *cut* and *stamp* each had a second meaning. The manual now uses one, and the other is listed as a name in the code and the formats.
 We did not rename those, since outsiders' verifiers follow the formats' names. *Certificate* keeps two meanings, because both are the ordinary word in their fields.
 
 `lockledger_agent`, a second name of the Python package, stays: 0.5.0's manual offered it, and it is three lines. `ErrLapsed` and `firstTried` had no effect, and went.
