@@ -106,6 +106,6 @@ func TestBrowserShowsRareStates(t *testing.T) {
 	}
 	server := httptest.NewServer(dashboard.RareStates())
 	defer server.Close()
-	visit(t, nil, "says", server.URL, " | #waits tr | 2m2s.*for 2m10s", " | #ticket-1 | 00:00:00.000 to 00:00:05.000.*2 s to 7 s")
+	visit(t, nil, "says", server.URL, " | #waits tr | 2m1s.*for 2m10s", " | #ticket-1 | 00:00:00.000 to 00:00:05.000.*2 s to 7 s")
 	visit(t, nil, "advice", server.URL)
 }

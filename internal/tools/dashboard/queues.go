@@ -72,7 +72,8 @@ func (t *waitTimer) time(locks *listing.Locks, asked, answered time.Time) *queue
 			if last := first + uint64(l.Waiters) - 1; len(seen) == 0 || seen[len(seen)-1].ticket < last {
 				seen = append(seen, sighting{last, answered})
 			}
-			drawn[q.Record], q.Waited = seen, max(asked.Sub(seen[0].at), l.Waited, l.Tickets[i].Elapsed)
+			// The log's clock is a round behind when a ticket is drawn, so its whole seconds can be one too many.
+			drawn[q.Record], q.Waited = seen, max(asked.Sub(seen[0].at), l.Waited, l.Tickets[i].Elapsed-time.Second)
 		}
 		if stall, ok := t.stallOf(&l, answered); ok {
 			if stalls[q.Record] = stall; l.Waiters > 0 {

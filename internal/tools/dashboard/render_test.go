@@ -31,7 +31,7 @@ func waitsOn(l listing.Lock) overview {
 
 func TestAWaitOutlastsItsWitnessesAndAHoldItsOutages(t *testing.T) {
 	for pattern, l := range map[string]listing.Lock{
-		"<b>2m2s</b>.*for 2m10s": {Waited: 12 * time.Second, Stalled: 12 * time.Second, Tickets: []listing.Ticket{{Held: true, Elapsed: 130 * time.Second}, {Elapsed: 122 * time.Second}}},
+		"<b>2m1s</b>.*for 2m10s": {Waited: 12 * time.Second, Stalled: 12 * time.Second, Tickets: []listing.Ticket{{Held: true, Elapsed: 130 * time.Second}, {Elapsed: 122 * time.Second}}},
 		"<b>1m0s</b>.*for 1m0s":  {Waited: time.Minute, Stalled: time.Minute, Tickets: []listing.Ticket{{Held: true, Elapsed: 9 * time.Second}, {Elapsed: 8 * time.Second}}},
 	} {
 		shows(t, "waits", waitsOn(l), pattern)
