@@ -1,11 +1,13 @@
 package lockledger_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strconv"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/lab/lengthy"
@@ -21,7 +23,9 @@ func withFeeAccount(t *testing.T, test func(b *bank, prefix, fees string)) {
 	eachWay(whole, func(way string, b *bank) {
 		for shard := range 3 {
 			prefix := fmt.Sprint(way, shard, "/")
-			test(b, prefix, b.on(shard, prefix+"fees"))
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute) // for each, since the race detector takes 25 s over all
+			test(&bank{b.Client, t, ctx, b.cluster, b.agents}, prefix, b.on(shard, prefix+"fees"))
+			cancel()
 		}
 	})
 }
