@@ -56,6 +56,7 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [Starting sooner after a power loss](starting-sooner.md)
 - [Plain checkpoint files, not Pebble](storage.md)
 - [Losing a region](regions.md)
+- [Spares after an outage](spares-after-an-outage.md)
 
 ## Transfers across shards
 
@@ -98,6 +99,8 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [The index behind `List`](name-index.md)
 - [Telling a pause from a queue, and a backlog from an overload](overload-door.md)
 - [Full servers spent a third of their time on frames](overload-fewer-frames.md)
+- [An overload of locks, and an overload's first moments](overload-of-locks.md)
+- [Overload behind an agent](overload-behind-agents.md)
 
 ## The agent, the wrappers and the commands
 
@@ -119,6 +122,7 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [Python and TypeScript on the stream](packages-on-the-stream.md)
 - [Import keeps its values on disk](import-memory.md)
 - [What 25,000 links cost, and where their tail came from](many-links.md)
+- [Leaving an agent that still answers, and going back to one](choosing-an-agent.md)
 
 ## Backups, restores and upgrades
 
@@ -159,6 +163,8 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [Serving the book](serving-the-book.md)
 - [A smaller archive](smaller-archives.md)
 - [Watchers](watchers.md)
+- [Many readers of the change feed](many-readers.md)
+- [An hour of the main job in the books](an-hour-of-books.md)
 
 ## Speed
 
@@ -201,6 +207,11 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [Where the slow moments came from](slow-moments.md)
 - [Sweeping the relays, which lost](sweeping-relays.md)
 - [Starts, returns and each fault at the peak](starts-and-returns.md)
+- [The replay, counted by pages](replay-by-pages.md)
+- [Hand-offs, the pace of batches, and what else the table suggested](round-hand-offs.md)
+- [Stalls, and saves that rest](stalls.md)
+- [What a transfer waits for in its client, with 16 clients and with thousands](crowd-frames.md)
+- [Checking signatures in the lanes of AVX-512](signatures-in-lanes.md)
 - [The client's side of the burst](client-waves.md)
 
 ## Measurements
@@ -219,6 +230,11 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [What the fixes of rules 2 cost](rules-2-cost.md)
 - [Figures that the manual used to give](side-figures.md)
 - [Workers behind agents, on separate machines](agents-on-separate-machines.md)
+- [Where the time goes](where-the-time-goes.md)
+- [Where the time goes on separate machines](where-the-time-goes-on-separate-machines.md)
+- [Where a worker's time goes](where-a-workers-time-goes.md)
+- [Limits on separate machines](limits-on-separate-machines.md)
+- [Figures that were not taken again](figures-after-0.4.0.md)
 
 ## Tests, reviews and the manual
 
@@ -252,3 +268,4 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [What the fixes had left](leftovers.md)
 - [The tests that 0.6.0 changed](changed-tests-0.6.0.md)
 - [The independent check of 0.6.0](independent-check-0.6.0.md)
+- [Clusters under a fake clock](clusters-under-synctest.md)
