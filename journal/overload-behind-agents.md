@@ -27,10 +27,27 @@ A test with a simulated queue found the first two, and real processes the rest.
 
 ## What it serves
 
-The scenarios `overload-agent` and `overload-agent-patient` offer three times the capacity, with 250 ms and 2 s for each job. For these runs the second had 5 s, and agent, nodes and load had cores of their own.
-The commit "Try a worker's load with rare collections, and overloads with the agent on cores of its own" has the switches. Each cell is the share of the capacity over 10 s, and in the worst 2 s.
+The scenarios `overload-agent` and `overload-agent-patient` offer three times the capacity, with 250 ms and 2 s for each job. For these runs the second had 5 s, and each program was kept to some cores of a quiet machine.
+The commit "Try timing a worker's stages, overloads and the packages together" has the switches. Each row is one run of 10 s. The capacity was 15,000 to 38,000 jobs a second.
 
-| three times the capacity, with the nodes, agent and load on 1, 1 and 2 crowded cores | 250 ms |
-|---|---|
-| no window | 0, 0% |
-| the first form | 70, 59% |
+| cores of the nodes, agent and load | asked for | could be offered | served, and in the worst 2 s | lost locks |
+|---|---|---|---|---|
+| 1, 1, 14 | 3 times, 250 ms | 3.0 | 71, 60% | 0 |
+| 3, 1, 12 | 3 times, 250 ms | 2.9 | 72, 54% | 0 |
+| 1, 1, 14 | 3 times, 5 s | 3.0 | 64, 13% | 43 |
+| one for both, 15 | 10 times, 250 ms | 7.2 | 22, 0% | 0 |
+| one for both, 15 | 10 times, 5 s | 5.8 | 29, 1% | 1,236 |
+| 1, 2, 5, with no window | 3 times, 250 ms | 2.3 | 0, 0% | 0 |
+| 1, 2, 5, before the fourth mend | 3 times, 250 ms | 2.7 | 23, 17% | 0 |
+| 1, 2, 5 | 3 times, 250 ms | 1.0 | 4, 1% | 0 |
+| 1, 2, 5 | 3 times, 5 s | 2.1 | 28, 6% | 461 |
+
+**The targets of 85%, 50% and no lost lock are missed.** Only the simulated queue meets them. The one run with no window had five cores for its load, so the first rows have no direct comparison. On four crowded cores, the first form took 0% to 70%.
+
+## What is left
+
+- **A program that cannot even offer its load still collapses.** The drill's load makes a goroutine, a context and a record for each job. On few cores its process stalled for 200 to 500 ms about once a second, and the window was at its smallest. A direct client got 13 to 29% in its worst 2 s there.
+  Earlier refusals did not show a gain: that run was the worse of the two, and we do not know why.
+- **With long deadlines the first seconds are lost, and some locks.** In the third row the load had cores to spare. All that began in the first half second was served, and then about a sixth for 4 s.
+  Our guess is that the agent reads at once, so stamps stay prompt and the window doubles until the agent holds seconds of work. The next step is to let the window grow only as fast as answers come, or to have a stamp wait behind the agent's unsent requests.
+- Python, TypeScript and Java have no window. Nor does one help workers with one call each. Neither was measured under overload.

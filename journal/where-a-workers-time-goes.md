@@ -103,14 +103,33 @@ In the sixth row, each second's p99 was 36 to 68 ms, but for 154 in one, which w
 ## The packages
 
 Java took 634 µs a grant on two cores, over half of it in the JDK's Ed25519 once its compiler had finished. The JDK refuses some signatures that the nodes accept, so the library already had its own slow arithmetic for those.
-That is now the only one, with limbs of 51 bits and a table for each key. With cheaper hashing and no error made for each release, a grant took 136 µs. Half of that is the kernel's, for waking threads. Both runs had 400 threads and 25 s.
+That is now the only one, with limbs of 51 bits and a table for each key. With cheaper hashing and no error made for each release, a grant took 136 µs. Half of that is the kernel's, mostly for waking threads. Both runs had 400 threads and 25 s.
 
 Python and TypeScript now remember a batch's place in the log and the way up from each group of leaves, as they did its certificate. All calls of one process share those.
 Side by side with the old code on crowded cores, Node took 265 and 269 µs a grant for 324 and 320, and Python 222 and 272 for 241 and 316. Their profiles are flat again.
+
+On the whole machine the gains were smaller, and Python's did not show. Each row is one run through one agent, on 200,000 accounts, whose hottest had a queue of seconds in the last two.
+
+| | cores that the host took | thousands of grants a second, and [before](many-links.md#python-node-and-java) | the workers' µs for each, and before |
+|---|---|---|---|
+| Java, 2,000 threads, for 8 s | 1.2 | 30, 16 | 325, 721 |
+| Node, 16 × 300, for 8 s | 0.5 | 41, 33 | 331, 475 |
+| Python, 20 × 200, for 4 s | 1.3 | 43, 41 | 318, 326 |
+
+The earlier runs had fewer tasks and were shorter, so compare them loosely.
+
+## The slice
+
+| the eighth part of `scripts/agent-slice` | cores that the host took | p99 at the peak | served of 25,000 in the burst | µs a grant in its load, at the peak and in the burst |
+|---|---|---|---|---|
+| through an agent | 0.09 | 45 | 19,700 | 253, 156 |
+| direct | 0.04 | 24 | 24,800 | 91, 34 |
+
+It is [no nearer](many-links.md#the-slice): both sides have got quicker, and a worker costs what it did. The direct client also commits early, which saves it most of a round.
 
 ## What stands in the way
 
 **The target is missed, and this machine is too small for it.** The bare messages and signatures take 11 of the 26 cores that it can use, and the servers 7. Our own work takes the other 8, in hundreds of first touches.
 Even with none of it the machine would be two thirds full, and a round's five hops would each wait for a core. What helps now is fewer messages, by `Drop` or by `Get` and `Apply`, and fewer agents with more threads each.
 
-At over 200 µs a proof, 150,000 grants a second need more than 30 cores of Python or Node. A read of many records in one call [is the way there](many-links.md#python-node-and-java).
+At over 300 µs a grant, 150,000 a second need more than 45 cores of Python, Node or Java. A read of many records in one call [is the way there](many-links.md#python-node-and-java).
