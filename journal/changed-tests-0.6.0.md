@@ -67,3 +67,4 @@ A test that is wrong may be replaced only by one as strict, and someone who did 
 | `TestACallThatOutwaitsItsHourIsCountedAsInAWholeReplay` | It was a known case. Its replays read on for 20 s, in place of 10 minutes, and its calls wait for minutes, in place of 13. | Stricter. The calls still outlast that time, and it fails if none of them is late. It also has calls across shards, a gateway and four periods. |
 | The simulator's check of unserved time | It allows each gap between certificates its length less 300 ms, from 0.9 s on. It allowed the whole of each, from 1 s on. | **Looser for gaps of 0.9 to 1 s,** and stricter for all longer ones. The old floor was wrong for counts in milliseconds: [lagging witnesses time such a gap as a second](unserved-seconds.md#from-seconds-to-milliseconds), and no served time is charged. Read by the tests' keeper. |
 | `checkSaid`, for released claims | A claim that is made again may read up to 4 s more of the log. | Right, since [hours add up](claims-that-add-up.md) only if all shards read on. Every count must still be the same, and it may read no less. |
+| `TestTablesMultiplyAsTheLibraryDoes` | It compares sB − kA with the library, in groups of 1 to 17, where it compared one product and its negative. The function that it called [is gone](signatures-in-lanes.md). | Meant to be as strict: it still uses every entry of each table. Only its author has read it. |
