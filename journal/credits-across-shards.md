@@ -63,6 +63,8 @@ That made more posts wait, and so kept itself going. Runs fell into this state b
 Now a lent pin does not make another with the same home wanted, since it holds nothing that their posts could wait for. The model showed what that needs besides.
 A pin that is wanted must make those ahead of it so, and a job must also give way if it waits for a later pin.
 
+The race detector found one fault that the simulator could not: a pin read its home's last batch without the request's lock. That was safe while a home always ended before its pins were told, which an open need not.
+
 ## Which record is busy
 
 No name says so, and asking programs to mark it would have left the unchanged ones slow. Each client counts the names in its own `Apply` calls across shards, in 1,024 places that halve every 1,024 jobs.
@@ -88,26 +90,32 @@ These are from 32 cores, with five witnesses and two shards unless said otherwis
 
 Flat out the p99 is 2.4 s. We take that to be the busiest payers, each of whom still passes once in two or three rounds, but did not trace it.
 
-`BenchmarkFeeAccount` with 2,000 workers, where each transfer also has a `Once` id. These are single runs of 3 s, **with the first rule for giving way**:
+With the present rule the first row gave 57,400 and 58,500, and 54,000 while the host took 1.5 cores. The other rows were not run again.
 
-| case | transfers a second | median, p99 in ms |
+`BenchmarkFeeAccount` has 2,000 workers, and gives each transfer a `Once` id. These are single runs of 3 s, in transfers a second, with the median and p99 in ms. A star says that the host took a core.
+
+| case | the first rule for giving way | the present rule |
 |---|---|---|
-| one shard | 115,000 | 17, 33 |
-| the account in the higher shard, so nothing is lent | 57,000 | 35, 56 |
-| in the lower shard, as in all below | 35,000 | 40, 188 |
-| beside 1,000 `Get`s of it a second | 58,600 | 35, 54 |
-| beside 1,000 debits across shards a second | 13,900 | 142, 202 |
-| beside 50 `Acquire`s of it a second | 10,000 | 195, 270 |
-| beside 10 `Get`s a second of it and 1,000 accounts | 13,300 | 158, 198 |
-| 5% of the transfers refused | 19,000 | 107, 162 |
-| through one agent | 23,300 | 86, 152 |
-| through one agent, and 1% refused | 5,100 | 370, 540 |
-| an eighth of the clients closed half-way | 29,300 | 39, 216 |
-| a coordinator killed half-way, with a longest gap of 74 ms | 16,100 | 116, 169 |
-| four shards; eight | 24,000; 33,300 | 55, 224; 61, 116 |
-| a second fee account in the other shard | 200 | 6,500, 9,200 |
+| one shard | 115,000 (17, 33) | |
+| the account in the higher shard, so nothing is lent | 57,000 (35, 56) | |
+| in the lower shard, as in all below | 35,400 (40, 188) | 54,100 (37, 63) \* |
+| beside 1,000 `Get`s of it a second | 58,600 (35, 54) | 54,700 (37, 57) \* |
+| beside 1,000 debits across shards a second | 13,900 (142, 202) | 51,800 (39, 65) \* |
+| beside 10 `Get`s a second of it and 1,000 accounts | 13,300 (158, 198) | 38,700 (51, 100) \* |
+| beside 50 `Acquire`s of it a second | 10,000 (195, 270) | 47,000 (43, 68) |
+| 5% of the transfers refused | 19,000 (107, 162) | 56,000 (35, 64) |
+| through one agent | 23,300 (86, 152) | 23,600 (87, 141) |
+| through one agent, and 1% refused | 5,100 (370, 540) | 8,400 (232, 331) |
+| one of eight clients closed half-way | 29,300 (39, 216) | 55,700 (33, 56) |
+| a coordinator killed half-way | 16,100 (116, 169), and a gap of 74 ms | 61,100 (33, 63), and a gap of 34 ms |
+| four shards | 24,000 (55, 224) | 41,700 (47, 75) |
+| eight shards | 33,300 (61, 116) | 30,900 (62, 100) |
+| a second fee account in the other shard | 200 (6,500, 9,200) | |
 
-Those under 20,000 have the signs of that slow state, but for the last row and the refusals behind an agent. `BenchmarkPostsAfterAHold` shows it in simulated time, with 400 workers among 20,000 payers:
+One shard is the limit, since every job passes through the account's. The calls beside the transfers had a p99 of 150 to 205 ms, which includes the cold start.
+A worker that is killed was not timed. The simulator kills one at every moment of a post.
+
+`BenchmarkPostsAfterAHold` shows the first rule's slow state in simulated time, with 400 workers among 20,000 payers:
 
 | rule | transfers a second before one hold of 100 ms | from 0.5 to 1.5 s after it | jobs that gave way |
 |---|---|---|---|
