@@ -1,7 +1,7 @@
 # The independent check of 0.6.0
 
 A tester who wrote none of the features did this, with a recorder and a checker that share no code with the product. [The check of 0.5.0](independent-check.md) describes them, and they are now in [test/record](../test/record/README.md).
-There were two checks. [The second](#the-second-check) covers the later half of the release.
+There were three checks. [The second](#the-second-check) and [the third](#the-third-check) cover the later parts of the release.
 The machine was crowded throughout, and the tester had four cores. So nothing here is a time.
 
 ## What it found
@@ -192,3 +192,58 @@ Each had failed on a build in between, with no cause found. Other seeds show no 
 - A disk that ignores a flush, and the brief's load: the record makes about 1,000 calls a second.
 - Credits across shards, which are only modelled.
 - The reproductions of earlier bugs, and the other 21 fuzzers, which were not run.
+
+## The third check
+
+A third tester, who wrote no feature, did this on five to eight cores of a crowded machine.
+
+### What it found
+
+In no record was an acknowledged write lost, or a call given a wrong value or a false outcome.
+
+| finding | how | outcome |
+|---|---|---|
+| `verify` refused an honest archive with a book. | The record, with a file of log every second | [Fixed,](bugs/honest-book-does-not-verify.md) by the tester. |
+| An unsigned backup that was edited to give a record a version of 2^62 or more was restored with another version. No cluster writes one. | `FuzzKept`, in its first second | Such a file is refused. |
+| CI ran none of the simulator's seeds with posts, beyond the few in their own test. | Reading | It runs four a core. |
+| Twelve reproductions of cheating leaders no longer compiled. | Running them | [They compile again.](reproductions.md#before-060) |
+
+### Fee accounts
+
+A [post](credits-across-shards.md) needs no new call, so the record's `Apply`s now name one of two fee accounts three times in ten. To see whether that reaches the new code, we broke the product in two ways that only a post can show.
+
+| the planted bug | the record |
+|---|---|
+| The home is not told that a condition has failed in another shard. | Broke five rules in 5 s. |
+| A peek does not ask a home that is in a higher shard. | **Missed it in three runs.** A peek must come in the one round between the decision and the pin's write, and just after someone has seen the fee. The load now peeks at a fee account and then at once at a busy account, and the next run caught it. |
+
+The checker also takes from the feed which versions belong to one commit, so it can order the writes of a client that died. That alone did not catch the peek.
+Of 104 lies planted in a true record it caught 97, among them a fee that is seen without its payment. The other 7 fitted no call of that record, which had no archive and no other language.
+
+### The runs
+
+| commit | run | calls | faults | found |
+|---|---|---|---|---|
+| ef713b7b | three shards, agents, an archive, all faults | 13,089 | 38 | none |
+| before landing | fee accounts, with faults that no call may notice | 17,878 | 6 | none |
+| c1ae90e7 | lying agents, four languages, long values | 20,034 | 28 | none |
+| 7a76f6b8 | checkpoints after 48 KiB, states thinned after 4 s, backups, freezes, a keeper that is killed | 36,446 | 49 | the book's dates |
+| cd524a80 | a cheating leader, and witnesses that are stopped and resume their epoch | 29,008 | 26 | none |
+| 5289c4d2 | three shards, agents, an archive, long values, all faults | 25,199 | 35 | none |
+
+**Power cuts** ran on 86cf1420, on seven virtual machines. One witness lost power twice, three once, all five once, and all servers once.
+The drill asked for 120,000 grants a second on 3 million records, and got 62,382 with the outages counted: 8.1 million grants and 1.1 million commits. The recorder made 177,060 calls beside it.
+Neither found a violation, no disk was set aside, and no operator was needed. The longest gap was 9.0 s, and 1,640 grants were lost in the outages. The control without a sync was not repeated.
+
+**Hourly counts.** A keeper that was built with hours of two minutes, and killed every minute or two, counted a cluster with a gateway and an agent whose coordinators were paused now and then.
+Its claim for 16 minutes had the same figures as a whole replay of another archive: 23,344 calls, 462 of them late. That was before a waiting call was handed from hour to hour.
+
+**Fuzzers and seeds.** All 27 fuzzers ran for 12 s each on 753e6e14, the slowest making only 452 tries. 256 fresh seeds in 16 families passed on 457e1e2f.
+
+**Read, with nothing found:** the index of spent ids, the hooks of supplements, the book's server and its permits, a stopped witness's note of its last echo, the assembly that checks signatures, the reuse of parts' memory, and posts beside a freeze or a full shard.
+
+### What the third check could not see
+
+- A real hour's counts, and thinning after two real days. Both ran only with shorter times.
+- Confined members of the book, which were read and not run again.
+- Posts in a full shard, and the record under the race detector or across an upgrade.
