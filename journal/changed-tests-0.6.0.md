@@ -67,7 +67,9 @@ A test that is wrong may be replaced only by one as strict, and someone who did 
 | `TestACallThatOutwaitsItsHourIsCountedAsInAWholeReplay` | It was a known case. Its replays read on for 20 s, in place of 10 minutes, and its calls wait for minutes, in place of 13. | Stricter. The calls still outlast that time, and it fails if none of them is late. It also has calls across shards, a gateway and four periods. |
 | The simulator's check of unserved time | It allows each gap between certificates its length less 300 ms, from 0.9 s on. It allowed the whole of each, from 1 s on. | **Looser for gaps of 0.9 to 1 s,** and stricter for all longer ones. The old floor was wrong for counts in milliseconds: [lagging witnesses time such a gap as a second](unserved-seconds.md#from-seconds-to-milliseconds), and no served time is charged. Read by the tests' keeper. |
 | `checkSaid`, for released claims | A claim that is made again may read up to 4 s more of the log. | Right, since [hours add up](claims-that-add-up.md) only if all shards read on. Every count must still be the same, and it may read no less. |
-| `TestTablesMultiplyAsTheLibraryDoes` | It compares sB − kA with the library, in groups of 1 to 17, where it compared one product and its negative. The function that it called [is gone](signatures-in-lanes.md). | Meant to be as strict: it still uses every entry of each table. Only its author has read it. |
+| `TestTablesMultiplyAsTheLibraryDoes` | It compares sB − kA with the library, in groups of 1 to 17, where it compared one product and its negative. The function that it called [is gone](signatures-in-lanes.md). | As strict. It uses every entry that a reduced scalar can reach, and no other scalar gets that far. |
 | The tests that begin with `lengthy.Test` | A plain `go test` [skips them](quick-tests.md). | As strict in CI, which runs them all. |
 | The drill's check that no read passes a holder | It leaves out peeks, which the drill now makes. | Right, since a peek waits for no holder. Every other call is checked as before. |
 | `TestACheckFindsABookThatIsNotTheLogs` | It has two more cases, on each side of 100 ms. | It follows [a fix](bugs/honest-book-does-not-verify.md). The old case is unchanged. |
+| `TestHeadroomTakesNoMemoryOfItsOwn` | The collector's percentages follow a new formula, and a heap without pointers is a new case. | As strict. They are exact, none is higher than before, and the limit on memory is the same. |
+| Two tests of the dashboard's text | They expect 2m1s for a count of 122 s, where they expected 2m2s. | Right, since [the count can be a second too high](bugs/dashboard-overstates-a-wait.md), and the page says "at least". They are as exact. |

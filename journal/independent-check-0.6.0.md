@@ -238,7 +238,9 @@ Neither found a violation, no disk was set aside, and no operator was needed. Th
 **Hourly counts.** A keeper that was built with hours of two minutes, and killed every minute or two, counted a cluster with a gateway and an agent whose coordinators were paused now and then.
 Its claim for 16 minutes had the same figures as a whole replay of another archive: 23,344 calls, 462 of them late. That was before a waiting call was handed from hour to hour.
 
-**Fuzzers and seeds.** All 27 fuzzers ran for 12 s each on 753e6e14, the slowest making only 452 tries. 256 fresh seeds in 16 families passed on 457e1e2f.
+**Fuzzers and seeds.** All 27 fuzzers ran for 12 s each on 753e6e14, the slowest making only 452 tries. 256 fresh seeds in 16 families passed on 457e1e2f, and 85 more on 7e5e49dd.
+
+**The assembly that checks signatures** agreed with Go's `crypto/ed25519` on 188,000 signatures, in groups of 1 to 19 and with both sizes of table. Two thirds were false: a flipped bit, a half of zeros, another key, or a neighbour's signature.
 
 **Read, with nothing found:** the index of spent ids, the hooks of supplements, the book's server and its permits, a stopped witness's note of its last echo, the assembly that checks signatures, the reuse of parts' memory, and posts beside a freeze or a full shard.
 

@@ -75,3 +75,35 @@ Each was right when it was run once more, alone or beside up to three others.
 | `keep-stops-after-gap` | Its load made no gap. | `TestKeepPassesASpanWithoutATime` |
 | `size-ignored-while-behind` | Its load made too little log. | `TestAnArchiveThatIsBehindKeepsToItsLimits` |
 | `set-aside-fills-the-disk` | Its load was too slow. | `TestDataThatWasSetAsideGivesWay` |
+
+## Before 0.6.0
+
+There are now 288 scripts. The 271 that fitted 0.5.0 and showed no open bug ran unchanged on 951100ba, five at a time on four or five cores of a crowded machine.
+
+| result | scripts |
+|---|---|
+| right at once | 256 |
+| right with fewer beside them | 11 |
+| no longer fit | 4 |
+
+Twelve scripts of cheating leaders had stopped compiling, since a function that they call had gained an argument. It takes none again.
+In an earlier run on e5d4a2c1, whose cores also ran other tests, 238 of all 288 were right. Two of the others needed a module of an old release in Go's cache.
+
+Three of the 11 had said **wrong**, and the other eight could not make their load.
+
+| reproduction | beside others | with fewer |
+|---|---|---|
+| `altered-coordinator-padding-voids-the-claim` | In three runs the claim had 5 to 40% of the replies as late. | 51 of 76, as [before](bugs/altered-coordinator-padding-voids-the-claim.md). |
+| `old-profile-cannot-catch-up` | In three runs one read of three ran out of its 10 s. | Right, but the reads took 5 to 9 s after 150 changes, so there is little room. |
+| `firewall-forgets-workers` | One holder of four lost its lock, in two runs of seven. | Right in one run. A holder has at most 1.5 s to dial again, and in those two a new client took 0.5 and 2.2 s. We take it for starvation, without proof. |
+
+`cut-off-gateways-cost-locks` lost 2 locks of 90 in an earlier, crowded run, and was right in this one.
+
+Each of the four that no longer fit was right as a copy, in one run on b2f23f55.
+
+| reproduction | why it does not fit | the copy | the test that has its case |
+|---|---|---|---|
+| `archive-can-be-altered` | It writes 80 MiB of zeros to make the archive save a state. The log is now [compressed](smaller-archives.md), and a state is due after about 128 MiB of those. | writes random bytes | `TestNothingThatAReaderReliesOnCanBeAltered`, `TestTheIndexCannotHideLogFromAPeriod` |
+| `cut-drops-earlier-writes` | It fills a file of log with one letter, which no longer fills it. | writes random letters | `TestTheEndOfAnArchiveIsNotTheEndOfTheLog` |
+| `damaged-last-sector-unnoticed` | It finds the log's end by trailing zeros, which are now [blanks](blanks.md). | skips blanks | `TestDamagedTailIsNeverTakenForATornOne`, `TestNoSingleDamageAfterAPowerCutLosesAWrite` |
+| `damaged-tails-open-an-epoch` | The same. | skips blanks | those, and `TestShardStopsWhenMoreThanFDisksAreEmpty` |
