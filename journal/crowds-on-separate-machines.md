@@ -160,3 +160,5 @@ A witness and a coordinator each lost power, there were two partitions of 6 s, a
 **Every rule held** over the recorder's 62,656 calls and 20,871 commits. Of its calls, 1,502 had an unknown outcome and six reported a lost lock, but none of its 30 long holders lost one. The load had no failed call or wrong answer.
 Grants stopped for 9.6 s when all lost power, of which about 5 s passed before we started the nodes. No other gap passed 235 ms.
 Only the recorder's verdict came back from its machine. So we did not verify its saved proofs, read the witnesses' evidence, or see when those six locks were lost.
+
+**The floor's rows on this page are of an easier job.** Each of its parts drew from a Zipf's law of its own, so its hottest record was cooler than ours. [A later run](where-the-time-goes-on-separate-machines.md#what-did-not-help-and-wrong-guesses) drew from one law.
