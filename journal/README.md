@@ -269,3 +269,4 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [The tests that 0.6.0 changed](changed-tests-0.6.0.md)
 - [The independent check of 0.6.0](independent-check-0.6.0.md)
 - [Clusters under a fake clock](clusters-under-synctest.md)
+- [A quick `go test`](quick-tests.md)
