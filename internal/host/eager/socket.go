@@ -4,6 +4,7 @@ package eager
 import (
 	"io"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -20,6 +21,8 @@ type Socket struct {
 
 	raw    syscall.RawConn
 	unread atomic.Int64
+	// A closure for each call would be allocated.
+	reading, writing attempt
 
 	mu      sync.Mutex
 	backlog net.Buffers
@@ -30,7 +33,34 @@ type Socket struct {
 // New takes over a connection of package net.
 func New(conn net.Conn) (*Socket, error) {
 	raw, err := conn.(syscall.Conn).SyscallConn()
-	return &Socket{Conn: conn, raw: raw, Charge: func(int) {}}, err
+	s := &Socket{Conn: conn, raw: raw, Charge: func(int) {}}
+	s.reading.try, s.writing.try = s.reading.read, s.writing.write
+	return s, err
+}
+
+// attempt is a read or write, as syscall.RawConn makes it.
+type attempt struct {
+	try   func(fd uintptr) (done bool)
+	bytes []byte
+	n     int
+	err   error
+}
+
+func (a *attempt) read(fd uintptr) bool {
+	a.n, a.err = ReadNow(fd, a.bytes)
+	return a.err != syscall.EAGAIN //nolint:errorlint // it is bare
+}
+
+func (a *attempt) write(fd uintptr) bool {
+	a.n = write(fd, a.bytes)
+	return true
+}
+
+func (a *attempt) by(call func(func(uintptr) bool) error, b []byte) (int, error) {
+	a.bytes, a.n = b, 0
+	err := call(a.try)
+	a.bytes = nil
+	return max(a.n, 0), err
 }
 
 // Unread is how many bytes the kernel has yet to take.
@@ -63,12 +93,7 @@ func (s *Socket) writeNow(b []byte) (int, error) {
 	if s.polled != nil {
 		return s.polled.write(b)
 	}
-	var n int
-	err := s.raw.Write(func(fd uintptr) bool {
-		n = write(fd, b)
-		return true
-	})
-	return n, err
+	return s.writing.by(s.raw.Write, b)
 }
 
 // write returns how many bytes the kernel has taken.
@@ -127,11 +152,24 @@ func (s *Socket) catchUp() {
 // Read is for one goroutine at a time. It waits for bytes, unless a Poller has the socket.
 func (s *Socket) Read(b []byte) (int, error) {
 	if s.polled == nil {
-		return s.Conn.Read(b)
+		return s.await(b)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.polled.read(b)
+}
+
+func (s *Socket) await(b []byte) (int, error) {
+	switch n, err := s.reading.by(s.raw.Read, b); {
+	case err != nil:
+		return 0, err
+	case s.reading.err != nil:
+		return 0, os.NewSyscallError("read", s.reading.err)
+	case n == 0 && len(b) > 0:
+		return 0, io.EOF
+	default:
+		return n, nil
+	}
 }
 
 // SetReadDeadline is for the reader. A socket that a Poller has is closed at that time.
