@@ -136,6 +136,9 @@ func Serve(ctx context.Context, open func(ctx context.Context, n int) (Client, e
 	}
 	defer b.Close()
 	b.process = s.Process
+	if os.Getenv("BALLAST") != "" {
+		b.ballast = newBallast(b.process.share(b.workers))
+	}
 	b.errors.forward = func(p Problem) { send(answer{Problem: &p}) }
 	b.books.violations.forward = func(p Problem) { send(answer{Problem: &p, Violation: true}) }
 	for err = b.openClients(ctx); err == nil; {
@@ -159,6 +162,9 @@ func (b *Bench) follow(ctx context.Context, orders *json.Decoder, ready func()) 
 		return err
 	}
 	work := r.hire(ctx)
+	if b.ballast != nil {
+		b.ballast.collect()
+	}
 	ready()
 	var start time.Time
 	if err := orders.Decode(&start); err != nil {
