@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/host/agentlink"
+	"github.com/lockledger/lockledger/internal/host/shell"
 	"github.com/lockledger/lockledger/internal/protocol/stream"
 	"github.com/lockledger/lockledger/internal/protocol/verify"
 )
@@ -29,6 +30,7 @@ const lastWordWithin = 100 * time.Millisecond
 type call struct {
 	stream.Call
 	conn     *conn
+	sentAt   time.Duration // of a request, by shell.Now
 	answered chan struct{}
 	answer   stream.Answer // once it is answered,
 	err      error         // or the stream has ended
@@ -62,6 +64,9 @@ func (c *conn) send(ctx context.Context, k *call) error {
 			return err
 		} else if len(c.room) > 1 && c.agents.checked.Load() == nil {
 			c.agents.checked.CompareAndSwap(nil, new(verify.Certificates))
+		}
+		if k.HasNonce() { // only now, since the wait may have been long
+			k.sentAt, k.TimeoutMs = shell.Now(), timeoutOf(ctx)
 		}
 	}
 	if !c.begin(k) {

@@ -56,6 +56,7 @@ type door struct {
 	quickest, lastTook time.Duration // stamps
 	pace               float64       // answers in a nanosecond
 	growth             float64       // of the window at the last stamp, as a share
+	refusesUntil       time.Duration
 	overloadedUntil    time.Duration
 
 	// These are of the last stamp, and since.
@@ -153,16 +154,20 @@ func (d *door) timeFor(answers int) time.Duration {
 }
 
 // refuses reports whether a call that has so much time would lose too much of it in the line. That is only
-// an estimate, so the oldest must bear it out, unless the process has too many to wait for that.
+// an estimate, so the oldest must bear the first refusal out, unless the process has too many to wait for that.
 func (d *door) refuses(now, has time.Duration) bool {
-	if now >= d.overloadedUntil || len(d.line) < leastWindow {
+	if now >= max(d.overloadedUntil, d.refusesUntil) || len(d.line) < leastWindow {
 		return false
 	}
 	mayWait, many := has/shareOfTime, d.unsent.Load() > manyUnsent
 	if !many {
 		mayWait = max(mayWait, has-4*d.trip())
 	}
-	return d.timeFor(len(d.line)) > mayWait && (many || now-d.line[0].came > mayWait/2)
+	if d.timeFor(len(d.line)) <= mayWait || !many && now >= d.refusesUntil && now-d.line[0].came <= mayWait/2 {
+		return false
+	}
+	d.refusesUntil = now + overloadLasts
+	return true
 }
 
 // leave is told that a request has its answer, or was not sent.
@@ -225,7 +230,7 @@ func (d *door) sounded(now time.Duration) (more bool) {
 	// One slow stamp alone is a pause.
 	switch lasting := min(took, d.lastTook) - d.quickest; {
 	case lasting > slowStamp:
-		d.window = max(int(float64(min(d.window, d.open))*float64(slowStamp)/float64(lasting)), leastWindow)
+		d.window = max(int(float64(min(d.window, d.open))*max(float64(slowStamp)/float64(lasting), 0.7)), leastWindow)
 		fallthrough
 	case d.shed > 0:
 		d.overloadedUntil, d.growth = now+overloadLasts, 0
@@ -233,7 +238,7 @@ func (d *door) sounded(now time.Duration) (more bool) {
 	case now >= d.overloadedUntil:
 		d.window = max(2*d.mostOpen, d.window-d.window/16, usualWindow)
 	case len(d.line) > 0: // ever faster, since the window may be full of waiters for locks
-		d.growth = min(d.growth+1.0/64, 1)
+		d.growth = min(d.growth+1.0/32, 1)
 		d.window += 1 + int(float64(d.open)*d.growth)
 	}
 	d.callNext(now)

@@ -103,8 +103,8 @@ func (r *Request) try(ctx context.Context, c *conn, lost func()) (answer wire.An
 		}
 	}
 	rand.Read(r.Nonce[:])
-	k.Nonce, k.TimeoutMs = r.Nonce, timeoutOf(ctx)
-	then, sent := a.Member.Trusted(), shell.Now()
+	k.Nonce = r.Nonce
+	then := a.Member.Trusted()
 	if err := c.send(ctx, k); err != nil {
 		return 0, err
 	} else if r.InTurn() {
@@ -114,7 +114,7 @@ func (r *Request) try(ctx context.Context, c *conn, lost func()) (answer wire.An
 		answer, err = r.check(ctx, k, then, func(t *verify.Trust) (wire.Answer, error) { return r.Check(t, k.answer.Proof) })
 	}
 	if err == nil && answer == wire.Done && k.Kind == stream.Acquire {
-		err = r.keep(ctx, sent, lost)
+		err = r.keep(ctx, lost)
 	}
 	if err != nil || answer != wire.Done {
 		k.giveUp()
