@@ -35,6 +35,7 @@ type call struct {
 	answer   stream.Answer // once it is answered,
 	err      error         // or the stream has ended
 
+	at [7]int64
 	mu       sync.Mutex
 	sent     bool
 	granted  bool // the agent has a grant for it
@@ -53,6 +54,7 @@ func (k *call) writes() bool {
 
 // send waits for room if the call needs that. After an error nothing has been sent.
 func (c *conn) send(ctx context.Context, k *call) error {
+	k.at[0] = time.Now().UnixNano()
 	k.conn, k.answered = c, make(chan struct{})
 	if k.takesRoom() {
 		if err := c.admit(ctx); err != nil {
@@ -115,6 +117,7 @@ func (k *call) waitsNoMore(overloaded bool) {
 // Answered implements agentlink.Receiver.
 func (k *call) Answered(a *stream.Answer, err error) {
 	k.waitsNoMore(err == nil && a.Failure != nil && agentlink.Overloaded(a.Failure))
+	k.strip(a)
 	if k.err = err; err == nil {
 		k.conn.quiet.Store(0)
 		k.answer = stream.Answer{Failure: a.Failure, ValidMs: a.ValidMs, NowUs: a.NowUs, Proof: slices.Clone(a.Proof)}

@@ -124,6 +124,8 @@ func (r *Request) try(ctx context.Context, c *conn, lost func()) (answer wire.An
 
 // check returns what the proof of an answered call shows. If that is nothing, the error says what the agent has said.
 func (r *Request) check(ctx context.Context, k *call, then []*cluster.File, shows func(*verify.Trust) (wire.Answer, error)) (wire.Answer, error) {
+	k.at[5] = time.Now().UnixNano()
+	defer k.trace()
 	a := r.agents
 	trust := verify.Trust{Then: then, Now: a.Member.Trusted(), Certificates: a.checked.Load()}
 	answer, err := shows(&trust)

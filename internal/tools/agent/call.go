@@ -45,6 +45,7 @@ type call struct {
 	deadline time.Duration // or zero
 	due      time.Duration // for the sweep
 	state    state
+	notified time.Duration
 	writes   bool // it is a request for an exclusive lock; this never changes
 	repeated bool // a try has failed
 
@@ -60,7 +61,7 @@ type call struct {
 }
 
 // Notify implements started.Listener.
-func (c *call) Notify() { c.table.desk.post(c) }
+func (c *call) Notify() { c.notified = clock(); c.table.desk.post(c) }
 
 // look finishes a call if it can, or finds that a grant is lost. Notices may be stale, so it trusts only what it sees.
 func (c *call) look(now moment) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/subtle"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -356,7 +357,17 @@ func (l *link) answer(c *call, a *stream.Answer, err error) {
 	if c.trail == nil {
 		l.write(a, c.Kind, c.Number)
 	} else if !l.closed {
-		l.out = a.AppendWith(l.out, c.Kind, c.Number, c.trail.AppendNew)
+		l.out = a.AppendWith(l.out, c.Kind, c.Number, func(b []byte) []byte {
+			b = c.trail.AppendNew(b)
+			n := c.notified
+			if c.ends != nil {
+				n = c.ends.notified
+			}
+			for _, t := range []time.Duration{c.asked, max(n, c.asked), clock()} {
+				b = binary.BigEndian.AppendUint64(b, uint64(timeOf(t).UnixNano()))
+			}
+			return b
+		})
 		l.queue()
 	}
 	if size := len(l.out) - before; size > smallBody && c.state == held && l.guest != nil {
