@@ -10,7 +10,7 @@ import (
 	"github.com/lockledger/lockledger/internal/protocol/stream"
 )
 
-// This file is a trial. It writes the times of every eighth call's stages to LOCKLEDGER_TRACE.
+// This file is a trial. It writes the times of every eighth call's stages to WORKER_TRACE.
 
 var traced struct {
 	sync.Mutex
@@ -19,9 +19,9 @@ var traced struct {
 }
 
 func init() {
-	if dir := os.Getenv("LOCKLEDGER_TRACE"); dir != "" {
+	if dir := os.Getenv("WORKER_TRACE"); dir != "" {
 		go func() {
-			f, _ := os.Create(fmt.Sprint(dir, "/", os.Getpid(), ".trace"))
+			f, _ := os.Create(fmt.Sprint(dir, "/", os.Getpid(), ".stages"))
 			for range time.Tick(500 * time.Millisecond) {
 				traced.Lock()
 				b := traced.b
