@@ -89,7 +89,9 @@ func (s *Shell) Run(shard uint16, newCore func(core.Env) core.Core) *Loop {
 		close(l.done)
 		return l
 	}
-	l.core = newCore((*env)(l))
+	if l.core = newCore((*env)(l)); s.Lease > 0 {
+		l.lessee, _ = l.core.(Lessee)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.loops[shard] != nil {
