@@ -30,7 +30,7 @@ const (
 )
 
 // OverloadCores is how many cores the scenario overload needs.
-const OverloadCores = 8
+const OverloadCores = 4
 
 // Overload is what that scenario measured.
 type Overload struct {
@@ -57,7 +57,7 @@ func confine(options *local.Options) error {
 		return fmt.Errorf("this scenario needs %d cores, and has %d", OverloadCores, len(all))
 	}
 	var cores []string
-	for _, core := range all[len(all)-max(2, len(all)/10):] {
+	for _, core := range all[len(all)-max(min(2, len(all)/4), len(all)/10):] {
 		cores = append(cores, strconv.FormatUint(core, 10))
 	}
 	options.Env = append(options.Env, fmt.Sprint("GOMAXPROCS=", len(cores)))
@@ -100,6 +100,11 @@ func overloadWith(r *run, deadline time.Duration) {
 
 func measureOverload(capacity float64, surge, calm []load.Tally) *Overload {
 	o := &Overload{Capacity: capacity, Succeeded: surgeLoad}
+	print("ticks")
+	for _, t := range surge {
+		print(" ", int(200*float64(t.Succeeded)/capacity))
+	}
+	println()
 	for window := range slices.Chunk(surge, windowTicks) {
 		var succeeded float64
 		for _, t := range window {

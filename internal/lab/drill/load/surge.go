@@ -2,6 +2,8 @@ package load
 
 import (
 	"context"
+	"fmt"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -153,6 +155,20 @@ func (s *Surge) Offer(ctx context.Context, rate float64, ticks int) (tallies fun
 				}
 			}
 		})
+	}
+	if rate > 0 && ticks > 15 {
+		go func() {
+			last := int64(0)
+			for range 22 {
+				time.Sleep(100 * time.Millisecond)
+				n := int64(0)
+				for i := range counts {
+					n += atomic.LoadInt64(&counts[i].Succeeded)
+				}
+				fmt.Fprintf(os.Stderr, "tick %d%% %s\n", int(float64(n-last)*3000/rate), s.clients[0].TrialState())
+				last = n
+			}
+		}()
 	}
 	offering.Wait()
 	return func() []Tally {

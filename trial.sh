@@ -1,0 +1,12 @@
+# Helpers for timing a trial build.
+steal() { awk '/^cpu /{print $9}' /proc/stat; }
+w() { jq ".seed=$RANDOM|.records=${RECORDS:-1000000}|.keys.zipf=0.56|.clients=$1|.phases=[$2[]|{seconds:${SECS:-3},grants_per_s:.}]" workloads/harborline.json >w.json; }
+b() {
+	s=$(steal) t=$SECONDS
+	./ll bench --workload w.json --drain 5s "$@" >out 2>err
+	echo "== $(jq .clients w.json) $* steal $((($(steal) - s) / (SECONDS - t)))%"
+	awk '/^phase/{printf "%s:", $9} /transfer to ack/{printf " %s %s %s", $5, $6, $7} /µs of CPU/{gsub(/[,;)]/,""); print " cpu", $7, $14, $21} /^summary peak/ && !/violations=0 errors=0 unserved=0/' out
+	grep ^stages err | tail -n +${SKIP:-1} | cut -c8-
+}
+prof() { go tool pprof -top -cum ll p.prof 2>/dev/null | awk '$6~/runtime.schedule$|selectgo|chansend$|verify.Certified|verify.delivery|Frame..Sign|link..flush|link..gather|worker..serve|Session..Step$|Session..accept$|gcBgMarkWorker$|gcAssistAlloc$|run..dispatch|newstack|sysmon$|runtime.futex$/{sub(/.*[.]/,"",$6); printf "%s %d ", $6, $5}'; echo; }
+turn() { n=$(($(cat ../n 2>/dev/null || echo 0) + 1)); echo $n >../n; }
