@@ -10,3 +10,8 @@ b() {
 }
 prof() { go tool pprof -top -cum ll p.prof 2>/dev/null | awk '$6~/runtime.schedule$|selectgo|chansend$|verify.Certified|verify.delivery|Frame..Sign|link..flush|link..gather|worker..serve|Session..Step$|Session..accept$|gcBgMarkWorker$|gcAssistAlloc$|run..dispatch|newstack|sysmon$|runtime.futex$/{sub(/.*[.]/,"",$6); printf "%s %d ", $6, $5}'; echo; }
 turn() { n=$(($(cat ../n 2>/dev/null || echo 0) + 1)); echo $n >../n; }
+v() { # clients, rate, seconds, variants, flags
+	w $1 [$2,$2]; jq ".phases[0].seconds=2|.phases[1].seconds=$3" w.json >w2.json; mv w2.json w.json
+	export TRIAL="$4" TRIAL_STAGES=1; shift 4; b "$@"; unset TRIAL TRIAL_STAGES
+}
+surges() { TRIAL_SURGES="$1" timeout 100 ./ll drill faults --seconds 1 --records ${2:-5000} --scenario overload 2>&1 | grep ^tick | cut -c6-; }

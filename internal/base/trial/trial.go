@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -18,10 +20,9 @@ type Stamps struct {
 func Now() int64 { return time.Now().UnixNano() }
 
 var (
-	On   = os.Getenv("TRIAL_STAGES") != ""
-	mu   sync.Mutex
-	all  []Stamps
-	once sync.Once
+	On  = os.Getenv("TRIAL_STAGES") != ""
+	mu  sync.Mutex
+	all []Stamps
 )
 
 func init() {
@@ -40,36 +41,72 @@ func Add(s *Stamps) {
 
 func Reset() { mu.Lock(); all = all[:0]; mu.Unlock() }
 
+const slot = 700 * time.Millisecond
+
+var (
+	variants = strings.Fields(os.Getenv("TRIAL"))
+	masks    []uint64
+	Forced   atomic.Uint64
+)
+
+func Mask(letters string) (m uint64) {
+	for _, c := range letters {
+		if c >= 'A' && c <= 'z' {
+			m |= 1 << (c - 'A')
+		}
+	}
+	return m
+}
+
+func init() {
+	for _, v := range variants {
+		masks = append(masks, Mask(v))
+	}
+}
+
+func variantAt(t int64) int {
+	n, k := int64(len(masks)), t/int64(slot)
+	if k/n%2 == 1 {
+		return int(n - 1 - k%n)
+	}
+	return int(k % n)
+}
+
+// Is reports whether a switch is on now. All processes agree.
+func Is(c byte) bool {
+	if len(masks) == 0 {
+		return Forced.Load()>>(c-'A')&1 != 0
+	}
+	return masks[variantAt(Now())]>>(c-'A')&1 != 0
+}
+
 func Print(from time.Time, ends []time.Duration) {
-	begin := from.UnixNano()
-	for _, e := range ends {
-		end := from.Add(e).UnixNano()
+	begin, end := from.Add(ends[0]).UnixNano(), from.Add(ends[len(ends)-1]).UnixNano()
+	for v := range variants {
 		var in []Stamps
 		for _, s := range all {
-			if s.T[0] >= begin && s.T[0] < end {
+			if t := s.T[0]; t >= begin && t < end && variantAt(t) == v && variantAt(t-200e6) == v && variantAt(t+40e6) == v {
 				in = append(in, s)
 			}
 		}
-		begin = end
-		if len(in) < 100 {
+		if len(in) < 20 {
 			continue
 		}
 		slices.SortFunc(in, func(a, b Stamps) int { return int(a.T[11] - a.T[0] - b.T[11] + b.T[0]) })
-		for _, part := range [][]Stamps{in, in[len(in)*985/1000 : len(in)*995/1000]} {
-			text, waited := "stages", 0
-			for i := 1; i < 12; i++ {
-				var sum int64
-				for _, s := range part {
-					sum += s.T[i] - s.T[i-1]
-				}
-				text += fmt.Sprintf(" %.2f", float64(sum)/float64(len(part))/1e6)
-			}
-			for _, s := range part {
-				if s.Waited {
-					waited++
-				}
-			}
-			fmt.Fprintf(os.Stderr, "%s q%d%%\n", text, 100*waited/len(part))
+		text := "stages " + variants[v]
+		for _, q := range []int{50, 90, 99} {
+			s := in[len(in)*q/100]
+			text += fmt.Sprintf(" %.1f", float64(s.T[11]-s.T[0])/1e6)
 		}
+		text += "|"
+		part := in[:len(in)*95/100]
+		for _, i := range []int{1, 7, 8, 9, 11} {
+			var sum int64
+			for _, s := range part {
+				sum += s.T[i] - s.T[i-1]
+			}
+			text += fmt.Sprintf(" %.2f", float64(sum)/float64(len(part))/1e6)
+		}
+		fmt.Fprintln(os.Stderr, text)
 	}
 }

@@ -1,6 +1,7 @@
 package hold
 
 import (
+	"github.com/lockledger/lockledger/internal/base/trial"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -18,6 +19,9 @@ const longestGrace = 1500 * time.Microsecond
 func (r *Rule) date(o *relay, m *wire.Relay) {
 	if o.came = r.witness.Now(); m.Fresh && !r.large(o) && (!o.IsBundle() || !r.wary()) {
 		o.due = o.came + min(r.file.Tolerance/2, longestGrace)
+		if trial.Is('o') {
+			o.due += 30 * time.Millisecond
+		}
 	}
 }
 
@@ -57,6 +61,9 @@ func (r *Rule) forgetBrought() {
 // wanted reports whether an offer has yet to be sent, and no batch is about to close it. Once
 // a late batch has come without it, the leader's word that it has the frame counts for nothing.
 func (r *Rule) wanted(o *relay) bool {
+	if trial.Is('o') && r.witness.Now() < o.due {
+		return false
+	}
 	return o.open && !o.sent && (o.Number > o.session.brought || r.came-o.first > r.file.Tolerance)
 }
 

@@ -1,6 +1,9 @@
 package session
 
-import "time"
+import (
+	"github.com/lockledger/lockledger/internal/base/trial"
+	"time"
+)
 
 // This file decides when the next frame leaves, and which calls need a turn before that.
 
@@ -30,13 +33,16 @@ func (w *wave) over() bool { return w.begun && w.expected() == 0 }
 
 // gather is the longest that a frame waits for company. With fewer in flight, the next delivery is less worth waiting for.
 func (s *Session) gather() time.Duration {
+	if trial.Is('g') {
+		return min(s.outbox.pacer.Round()*time.Duration(max(len(s.frames), 2))/8, 2*longestGather)
+	}
 	return min(s.outbox.pacer.Round()*time.Duration(max(len(s.frames), 2))/(smallPerRound*smallPerRound), longestGather)
 }
 
 // awaitsCompany reports whether the next frame waits for more operations.
 func (s *Session) awaitsCompany() bool {
 	o := &s.outbox
-	return len(s.frames) > 0 && len(o.buf) < smallFrame && !o.handOff && !o.wave.over()
+	return len(s.frames) > 0 && len(o.buf) < smallFrame && !o.handOff && !o.wave.over() && !(trial.Is('x') && o.weight > len(o.closings)+o.waiting())
 }
 
 // overloadsServers reports whether the servers are full, and far more is asked of them. A witness's pauses fill the window too, but leave little behind it.
@@ -59,6 +65,21 @@ func (s *Session) due() (time.Duration, bool) {
 	due, room := pacer.Due(len(s.frames), max(o.weight, waiting))
 	// Otherwise a leader could keep a write here by leaving reads unanswered.
 	room = room || len(o.requests[writes]) > 0 && s.open[writes] < leastWrites
+	if trial.Is('w') && o.wave.over() && o.weight > waiting && !o.pacer.Queues() {
+		due = 0
+	}
+	if len(s.frames) > 0 && trial.Is('e') {
+		due = max(due, o.pacer.Last()+o.pacer.Round()/2)
+	}
+	if len(s.frames) > 0 && trial.Is('f') {
+		due = max(due, o.pacer.Last()+o.pacer.Round()*3/2)
+	}
+	if len(s.frames) > 0 && trial.Is('i') && len(o.requests[writes]) == 0 && o.weight <= waiting {
+		due = max(due, o.pacer.Last()+o.pacer.Round()*3/2)
+	}
+	if len(s.frames) > 0 && trial.Is('j') && !o.wave.over() {
+		due = max(due, o.pacer.Last()+o.pacer.Round()*3/2)
+	}
 	gather := s.gather()
 	if s.awaitsCompany() {
 		due = max(due, o.pacer.Last()+gather)

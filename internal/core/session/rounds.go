@@ -2,6 +2,7 @@ package session
 
 import (
 	"cmp"
+	"github.com/lockledger/lockledger/internal/base/trial"
 	"slices"
 	"time"
 
@@ -52,6 +53,9 @@ func (r *rounds) queues(round time.Duration) bool { return round > r.base+core.U
 
 // excess is by how much a round is long, and negative for a short one. A long path also varies more.
 func (r *rounds) excess(round time.Duration) time.Duration {
+	if trial.Is('D') {
+		return round - r.base - max(75*time.Millisecond, r.base)
+	}
 	return round - r.base - max(longRound, r.base)
 }
 

@@ -3,6 +3,9 @@ package drill
 import (
 	"errors"
 	"fmt"
+	try "github.com/lockledger/lockledger/internal/base/trial"
+	"os"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -81,6 +84,43 @@ func overloadWith(r *run, deadline time.Duration) {
 		r.phase("the capacity is measured", 0, func() { capacity = s.Capacity(r.ctx) })
 		if capacity == 0 {
 			r.problem(errors.New("no job succeeded"))
+		}
+		for _, v := range strings.Fields(os.Getenv("TRIAL_SURGES")) {
+			try.Forced.Store(try.Mask(v))
+			deadline = 250 * time.Millisecond
+			if strings.Contains(v, "2") {
+				deadline = 2 * time.Second
+			}
+			s.SetDeadline(deadline)
+			stat := func() (idle, io, all float64) {
+				fs, _ := procfs.NewDefaultFS()
+				st, _ := fs.Stat()
+				for i := len(st.CPU) - 3; i < len(st.CPU); i++ {
+					idle, io = idle+st.CPU[int64(i)].Idle, io+st.CPU[int64(i)].Iowait
+				}
+				return idle, io, 0
+			}
+			var m0, m1 runtime.MemStats
+			runtime.ReadMemStats(&m0)
+			i0, o0, _ := stat()
+			fmt.Fprint(os.Stderr, "tick ", v)
+			got := s.Offer(r.ctx, surgeLoad*capacity, 8)
+			i1, o1, _ := stat()
+			runtime.ReadMemStats(&m1)
+			fmt.Fprintf(os.Stderr, " idle%.0f io%.0f gc%d:", (i1-i0)/.12, (o1-o0)/.12, m1.NumGC-m0.NumGC)
+			sum := 0
+			for _, t := range got() {
+				sum += int(200 * float64(t.Succeeded) / capacity)
+				fmt.Fprint(os.Stderr, " ", int(200*float64(t.Succeeded)/capacity))
+			}
+			fmt.Fprintln(os.Stderr, " =", sum/8)
+			s.Offer(r.ctx, lightLoad*capacity, 2)()
+			time.Sleep(300 * time.Millisecond)
+		}
+		if os.Getenv("TRIAL_SURGES") != "" {
+			fmt.Fprintln(os.Stderr, "tick capacity", int(capacity))
+			r.phase("done", 0, func() {})
+			return
 		}
 		var surge, calm func() []load.Tally
 		r.phase("three times that is offered", 0, func() {

@@ -156,19 +156,15 @@ func (s *Surge) Offer(ctx context.Context, rate float64, ticks int) (tallies fun
 			}
 		})
 	}
-	if rate > 0 && ticks > 15 {
-		go func() {
-			last := int64(0)
-			for range 22 {
-				time.Sleep(100 * time.Millisecond)
-				n := int64(0)
-				for i := range counts {
-					n += atomic.LoadInt64(&counts[i].Succeeded)
-				}
-				fmt.Fprintf(os.Stderr, "tick %d%% %s\n", int(float64(n-last)*3000/rate), s.clients[0].TrialState())
-				last = n
-			}
-		}()
+	var w, r, b, n int
+	for range ticks * 5 {
+		time.Sleep(100 * time.Millisecond)
+		var x, y, z, skip int
+		fmt.Sscanf(s.clients[n%surgeClients].TrialState(), "w%d o%d u%d f%d r%d b%d", &x, &skip, &skip, &skip, &y, &z)
+		w, r, b, n = w+x, r+y, b+z, n+1
+	}
+	if ticks > 2 {
+		fmt.Fprintf(os.Stderr, " w%d r%d b%d", w/n, r/n, b/n)
 	}
 	offering.Wait()
 	return func() []Tally {
@@ -176,3 +172,5 @@ func (s *Surge) Offer(ctx context.Context, rate float64, ticks int) (tallies fun
 		return counts
 	}
 }
+
+func (s *Surge) SetDeadline(d time.Duration) { s.deadline = d }
