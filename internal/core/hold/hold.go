@@ -19,6 +19,7 @@
 package hold
 
 import (
+	"github.com/lockledger/lockledger/internal/base/trial"
 	"slices"
 	"time"
 
@@ -268,7 +269,7 @@ func (r *Rule) check(o *relay, l *ledger.Ledger) {
 // closing reports whether a batch that has come is about to close an offer, whose signature then matters only for blame.
 // In a crowd most late offers are such, and checking them in the witness's turn would make the next ones late too.
 func (r *Rule) closing(o *relay) bool {
-	return o.Number <= o.session.brought && r.witness.Now()-o.first < resendAfter
+	return !trial.Is('s') && o.Number <= o.session.brought && r.witness.Now()-o.first < resendAfter
 }
 
 // genuine checks a frame's signature. It must precede any blame.

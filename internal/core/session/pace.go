@@ -1,6 +1,9 @@
 package session
 
-import "time"
+import (
+	"github.com/lockledger/lockledger/internal/base/trial"
+	"time"
+)
 
 // This file decides when the next frame leaves, and which calls need a turn before that.
 
@@ -30,6 +33,9 @@ func (w *wave) over() bool { return w.begun && w.expected() == 0 }
 // gather is how long a frame waits for the next delivery: an eighth of a round for each frame in flight but one.
 // So a busy session's frames follow its deliveries, and a nearly idle one waits little.
 func (s *Session) gather() time.Duration {
+	if trial.Is('g') {
+		return min(s.outbox.pacer.Round()*time.Duration(max(len(s.frames), 2))/16, longestGather)
+	}
 	return min(s.outbox.pacer.Round()*time.Duration(max(len(s.frames)-1, 1))/8, longestGather)
 }
 
@@ -38,7 +44,7 @@ func (s *Session) gather() time.Duration {
 func (s *Session) gatheredBy() time.Duration {
 	o := &s.outbox
 	by := o.pacer.Last() + s.gather()
-	if o.wave.begun {
+	if o.wave.begun && !trial.Is('w') {
 		return max(by, min(s.lastPart, by)+s.gather()/4)
 	}
 	return by
@@ -73,7 +79,7 @@ func (s *Session) due() (time.Duration, bool) {
 	if s.awaitsCompany() {
 		due = max(due, s.gatheredBy())
 	}
-	if len(s.frames) > 0 && !o.urgent && len(o.buf) < smallFrame {
+	if !trial.Is('e') && len(s.frames) > 0 && !o.urgent && len(o.buf) < smallFrame {
 		due = max(due, o.pacer.Last()+o.crowd.spacing(o.pacer.Round()))
 	}
 	if waiting == 1 && len(o.closings) == 1 && o.closings[0].trails() {

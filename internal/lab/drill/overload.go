@@ -100,6 +100,11 @@ func overloadWith(r *run, deadline time.Duration) {
 
 func measureOverload(capacity float64, surge, calm []load.Tally) *Overload {
 	o := &Overload{Capacity: capacity, Succeeded: surgeLoad}
+	print("ticks")
+	for _, t := range surge {
+		print(" ", int(200*float64(t.Succeeded)/capacity))
+	}
+	println()
 	for window := range slices.Chunk(surge, windowTicks) {
 		var succeeded float64
 		for _, t := range window {
