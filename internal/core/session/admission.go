@@ -6,6 +6,8 @@ import (
 	"math"
 	"sync/atomic"
 	"time"
+
+"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
 // This file refuses the calls that an overloaded session could not finish, before they cost anything. Left to wait for their
@@ -226,6 +228,8 @@ func (s *Session) stepDoor() {
 	outage := s.Stalled() && !s.sheds()
 	if d.backlog = min(d.backlog, o.waiting()); outage {
 		d.backlog = o.waiting()
+	} else if V("B") && s.Unsent.Load() > manyUnsent {
+		d.backlog = 0 // new calls would keep taking its place, and wait until their time was up
 	}
 	open := s.closed || outage || idle
 	if o.saturated = o.saturated && !open; open || !o.saturated && !s.sheds() {
@@ -252,8 +256,11 @@ func (s *Session) stepDoor() {
 func (s *Session) showLine(class int) {
 	o := &s.outbox
 	l, queue, since := &o.door.lines[class], &o.requests[class], s.now
-	for len(*queue) > 0 && (*queue)[0].finished {
-		pop(queue)
+	for len(*queue) > 0 && ((*queue)[0].finished || V("Y") && s.overstays((*queue)[0], len(*queue)-o.perRound(class))) {
+		if r := pop(queue); !r.finished {
+			s.shed()
+			r.finish(ErrOverloaded)
+		}
 	}
 	if len(*queue) > 0 {
 		since = (*queue)[0].called
@@ -289,4 +296,8 @@ func (s *Session) shed() {
 		s.goOnShedding()
 	}
 	s.rounds.base = min(s.rounds.base, s.outbox.pacer.Path()) // taking the queue for a longer path would have the rest fail too
+}
+
+func (s *Session) overstays(r *Request, behind int) bool {
+	return behind > 0 && r.Deadline != 0 && r.Op.Verb != wire.Reserve && !s.Stalled() && s.Unsent.Load() > manyUnsent && s.now-r.called > (r.Deadline-r.called)/shareOfTime
 }
