@@ -73,7 +73,7 @@ No function of ours outside the signatures has 1%. Each first touch of an object
 | The worker tells Linux to hold its acknowledgement of a grant, which the release then carries. | 6.1 packets a job became 5.0, by the sockets' counters. It costs a system call, so the time stays the same. |
 | `Drop` gives a grant back with no answer. | For a read, 3 messages and 4 packets, one wake less, and half of the worker's time for the job. The bare links take 132 µs for 163. |
 | [Signatures in the lanes of AVX-512](signatures-in-lanes.md). | A certificate takes 45% of its time. Nothing on this machine. |
-| Paths stay as they came, an echo and its grant are climbed once, and sockets are used by `sendto` and `recvfrom`. | About a quarter fewer bytes allocated. No gain in time that we could tell from chance. |
+| Paths stay as they came, an echo and its grant are climbed once, and sockets are used by `sendto` and `recvfrom`. | About a quarter fewer bytes allocated. No gain in time that we could tell from chance. The two calls were taken back, since `/proc/PID/io` does not count them, and a test that watches a gateway's reads there saw none. |
 
 | | cores that the host took | a transfer's p50, p99 | µs a grant: agents, workers, servers | thousands of packets a second |
 |---|---|---|---|---|

@@ -7,18 +7,15 @@ import (
 )
 
 // ReadNow reads a socket that never blocks.
-func ReadNow(fd uintptr, b []byte) (int, error) { return transfer(unix.SYS_RECVFROM, fd, b, 0) }
+func ReadNow(fd uintptr, b []byte) (int, error) { return transfer(unix.SYS_READ, fd, b) }
 
 // WriteNow writes one.
-func WriteNow(fd uintptr, b []byte) (int, error) {
-	return transfer(unix.SYS_SENDTO, fd, b, unix.MSG_NOSIGNAL)
-}
+func WriteNow(fd uintptr, b []byte) (int, error) { return transfer(unix.SYS_WRITE, fd, b) }
 
 // transfer reads or writes a socket that never blocks. Go's scheduler is not told, or it
 // would take a write of over 20 µs for a blocked one, and wake another thread in its place.
-// These calls also pass by the kernel's checks for files, whose state is cold on a quiet link.
-func transfer(call, fd uintptr, b []byte, flags uintptr) (int, error) {
-	n, _, errno := unix.RawSyscall6(call, fd, uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b)), flags, 0, 0) //nolint:gosec // the pointer is converted within the call, as package unsafe demands
+func transfer(call, fd uintptr, b []byte) (int, error) {
+	n, _, errno := unix.RawSyscall(call, fd, uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b))) //nolint:gosec // the pointer is converted within the call, as package unsafe demands
 	if errno != 0 {
 		return 0, errno
 	}

@@ -24,7 +24,7 @@ func (w *World) Statements(kept service.Collection) {
 	}
 }
 
-// Stalled is the true time that a shard has spent in gaps of about a second or more between two certificates, less the beginning of each.
+// Stalled is the true time that a shard has spent in gaps of about a second or more between two certificates.
 func (w *World) Stalled(shard uint16) time.Duration {
 	s := w.audit.shards[shard].stalls
 	s.end(w.now)
@@ -33,11 +33,13 @@ func (w *World) Stalled(shard uint16) time.Duration {
 
 type stalls struct{ since, total time.Duration }
 
-// Each witness times a gap by its own countersignatures, so one that lags takes a slightly shorter gap for a second. None counts a gap's beginning.
+// Each witness times a gap by its own countersignatures, so one that lags takes a slightly shorter gap for a second. It does not count that gap's beginning.
 const shortestGap, uncounted = 900 * time.Millisecond, 300 * time.Millisecond
 
 func (s *stalls) end(now time.Duration) {
-	if gap := now - s.since; gap >= shortestGap {
+	if gap := now - s.since; gap >= time.Second {
+		s.total += gap
+	} else if gap >= shortestGap {
 		s.total += gap - uncounted
 	}
 	s.since = now
