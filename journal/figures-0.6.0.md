@@ -55,6 +55,27 @@ Both builds stalled for about half a second in the first pair, though the host t
 
 Straight after an import of 3 million records, the scenario `refill` took 5.3 s under 10,000 grants a second, with a longest gap of 25 ms.
 
+## The main job a third time
+
+0f5147e8 has [lent memory](replay-by-pages.md) in the replay, [quicker hand-offs](round-hand-offs.md) and [saves that rest](stalls.md). It took turns with 3a1a9645, which is f53a1958 in all that matters here. Each run went on with 50 waiters for 3 s, and flat out for 2.
+
+| build | p50, p99 at 120,000 | burst p50, p99, p99.9 | p99 after it | hand-offs a second | thousands flat out | largest node, MiB | cores stolen |
+|---|---|---|---|---|---|---|---|
+| 3a1a9645, **compares nothing** | 11.4, 21 | 19.7, 60, 2,130 | 17 | 259 | 609 | 1,525 | 1.2 |
+| 0f5147e8 | 8.7, 14.1 | 13.4, 24.6, 54 | 22 | 232 | 694 | 1,408 | 0.08 |
+| 3a1a9645 | 8.5, 13.6 | 14.0, 24.3, 67 | 31 | 251 | 659 | 1,475 | 0.05 |
+| 0f5147e8 | 8.6, 13.1 | 12.8, 23.0, 48 | 20 | 251 | 743 | 1,374 | 0.03 |
+| 3a1a9645 | 9.2, 13.8 | 15.5, 30, 87 | 28 | 204 | 611 | 1,480 | 0.26 |
+| 0f5147e8 | 8.6, 13.4 | 13.4, 24.3, 49 | 26 | 273 | 731 | 1,408 | 0.05 |
+| the floor, after each pair | 4.9 to 5.0, 6.8 to 7.0 | 6.7 to 6.8, 10.3 to 11.2, 13 to 15 | | | 765 to 793 | | 0.1 |
+
+**The p99s have not moved.** The new build has a lower p99.9, a higher peak and less memory than both quiet runs of the old one.
+
+Four pairs on another machine came first, and compare nothing. The host took 0.4 cores from the old build's first run, which had 21, 48 and 819 ms, and 2.5 to 7 from the other seven.
+Their burst's p99 was 71 to 4,391 ms for the old build, and 86 to 3,408 for the new.
+
+A start after the burst took 8.7 and 8.1 s, on a third machine. Before the saves rested it had taken 6.2 to 6.4 on a fourth. We did not time the two in turns, so the rests may have cost that.
+
 ## Other loads
 
 These had a million records and phases of 3 or 4 s, which flatter a load whose hottest records fall behind. The host took under 0.3 cores, but for the runs in brackets.

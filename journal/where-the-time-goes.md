@@ -105,6 +105,23 @@ The leader's were busy for 22% and 42%, and 37% and 30%. For the rest of a round
 | A batch waited for the write before. | [Batches follow the witnesses' pace.](round-hand-offs.md#the-write-before) | 2% at either rate |
 | Saves crowded a slow disk. | [They rest.](stalls.md) | A p99 of 24 in place of 61, on an imitated one |
 
+## The table again
+
+These are two traced runs of 0f5147e8, with all those changes, on another machine. **The host took 0.43 and 0.55 cores at 120,000, and 1.0 and 1.1 in the burst.** So only the first column compares with the tables above, and it shows no gain.
+[Quiet runs without a trace](figures-0.6.0.md#the-main-job-a-third-time) had a typical transfer of 8.6 and 13.4, which is 2.6 and 3.5 times the limit, and p99s of 13.4 and 24.3.
+
+| | at 120,000 | again | in the burst | again |
+|---|---|---|---|---|
+| a transfer: typical, p99, p99.9 | 9.2, 14.4, 18 | 9.5, 15.5, 20 | 15.8, 30, 99 | 17.5, 37, 533 |
+| after the cut, half and the last of the witnesses have signed | 2.01, 2.86 | 2.07, 3.02 | 3.76, 5.85 | 4.12, 6.42 |
+| half, 90% and the last of the clients have read | 2.70, 2.85, 2.91 | 2.81, 2.96, 3.03 | 4.80, 5.16, 5.30 | 5.31, 5.73, 5.90 |
+| a typical transfer waits for its frame and batch | 2.9 | 3.0 | 4.0 | 4.4 |
+| for the disk | 2.0 | 2.1 | 3.4 | 3.5 |
+| for the proposal, the countersignatures and the delivery to travel | 2.6 | 2.6 | 4.1 | 4.7 |
+| for checks, echoes, the header and replays | 1.0 | 1.0 | 2.6 | 2.9 |
+| cores of all processes: computing, sending, waiting for a processor | 13.0, 1.6, 3.7 | 13.2, 1.6, 4.0 | 18.1, 1.5, 5.6 | 18.2, 1.4, 5.6 |
+| p99 to p99.9 that met the leader's collector; the load's | 36%; 0 | 26%; 0 | 12%; 50% | 10%; 48% |
+
 ## What stands in the way
 
 - **The disk is a quarter of a transfer, and sets the batches' pace, which is over another quarter.** A sync takes 0.6 to 0.75 ms, while five share one device that takes them in turn. Two writes at once gained nothing, and no copy at all only 4%. Witnesses with disks of their own would not queue so.
