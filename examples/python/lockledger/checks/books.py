@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from .clippings import APPLIED, WRITTEN, content_hash
 from .cluster import Header, read_certificate, read_header
-from .encoding import ZERO_HASH, Reader, hash_of, must, number
+from .encoding import ZERO_HASH, Reader, climb, hash_of, must, number
 from .trust import Trust
 
 _ENTRY_SIZE, _STAMP_SIZE = 119, 133
@@ -95,7 +95,7 @@ def _line(trust: Trust, r: Reader) -> Line:
     spent = [_write(r) for _ in range(r.number(4))]
     elsewhere = [r.take(r.number(4, 256, 1)) for _ in range(r.number(4))]
     stamp = r.take(_STAMP_SIZE)
-    root, header = r.climb(hash_of(b"\0", stamp, write.root)), _sealed(trust, r)
+    root, header = climb(hash_of(b"\0", stamp, write.root), r.path()), _sealed(trust, r)
     if r.number(1, 1):
         _sealed(trust, r)
     must(root == header.root and header.shard == shard_of(write.name), "root", "it is not the write that was certified")
