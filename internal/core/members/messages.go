@@ -148,6 +148,13 @@ func (c *Core) fromClient(from core.Peer, m wire.Message) {
 	case *wire.Hello:
 		c.clients[from] = *m
 		c.tell(from, m.Set)
+	case *wire.Relay:
+		// A link that began with a Relay has had no hand-over, and a node that has left sends no Lead that would show the later set.
+		if m.Overdue && c.hasLeft() {
+			if _, greeted := c.clients[from]; !greeted {
+				c.tell(from, m.Set)
+			}
+		}
 	case *wire.FetchHandOver:
 		if !c.tell(from, m.Set) {
 			c.env.Send(from, &wire.NoHandOver{Set: c.file.Set()})
