@@ -73,3 +73,4 @@ A test that is wrong may be replaced only by one as strict, and someone who did 
 | `TestACheckFindsABookThatIsNotTheLogs` | It has two more cases, on each side of 100 ms. | It follows [a fix](bugs/honest-book-does-not-verify.md). The old case is unchanged. |
 | `TestHeadroomTakesNoMemoryOfItsOwn` | The collector's percentages follow a new formula, and a heap without pointers is a new case. | As strict. They are exact, none is higher than before, and the limit on memory is the same. |
 | Two tests of the dashboard's text | They expect 2m1s for a count of 122 s, where they expected 2m2s. | Right, since [the count can be a second too high](bugs/dashboard-overstates-a-wait.md), and the page says "at least". They are as exact. |
+| `TestTheLogIsCompressed` | It is now `TestTheLogAndTheStatesAreCompressed`, and covers the states too. | As strict. |
