@@ -31,3 +31,11 @@ To tell starvation from a hang, we ran the first of them and `TestABatchKeepsIts
 | the batch, in one cluster | 7 to 14 s | up to 59 s, and once out of time at job 2,499 of 3,000 | 2.2 s |
 
 So each is a long chain of rounds under one deadline, and runs out of it while it still advances, once a round takes about a tenth of a second. No run hung. Both are unchanged, since CI gives them cores of their own.
+
+## First calls of 7,500 clients lose their grants
+
+`rolling-restart-redial-storm` can fail before it restarts anything: 126 to 511 of the clients' first calls get "the grant is lost", while the idle holders keep their locks. The nodes have four cores, and in one such run the leader logged that it heard too few witnesses.
+It did so in three runs beside other load, and in one of three on a machine that ran nothing else.
+
+We took it for a new bug, and ran two builds side by side on 16 cores each. 3a1a9645 failed so in two runs of three. So did the present build without [the quicker hand-offs](round-hand-offs.md) and the collector's smaller headroom.
+So it is older than those. We suspect the links that all clients open to the witnesses for their first write, as in [stampede-on-two-cores](bugs/stampede-on-two-cores.md), but have not shown it. The test is unchanged.
