@@ -33,3 +33,8 @@ The race detector makes the simulator about ten times as slow, and two thirds of
 | No detector in the libraries of curves | 10% of two tests, in one run | Under half a minute, for a second build of everything. Not taken. |
 
 A mutant whose noted test no longer catches it starts a search, which took up to nine minutes on a crowded machine. Seven did so in one run. `-mutate -remember` before a release saves those.
+
+## What did
+
+The stage with real clocks waited 634 s for one step, which runs four packages at a time. The audit's tests took 338 s there and began late, though they run in the simulator and have no clock.
+They now run with the other checks that only compute, and the root package, at 349 s, starts among the first.
