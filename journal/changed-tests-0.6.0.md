@@ -65,7 +65,8 @@ A test that is wrong may be replaced only by one as strict, and someone who did 
 | `TestAWitnessThatWasStoppedEchoesOnlyAboveItsLastEcho` | It has moved to the scenarios, where the mutants look for their tests. | Stricter. It now also fails if the witness has not resumed in its epoch, when it would prove nothing. Only the wait for the new cluster is longer, as in all scenarios. |
 | The tests of unserved time, and the simulator's check of it | They go by milliseconds, where they went by whole seconds. | Stricter. No upper bound is rounded in the claim's favour any more, one lower bound has risen from 4 s to 5, and the expected failure must now pass for 18 outages. |
 | `TestACallThatOutwaitsItsHourIsCountedAsInAWholeReplay` | It was a known case. Its replays read on for 20 s, in place of 10 minutes, and its calls wait for minutes, in place of 13. | Stricter. The calls still outlast that time, and it fails if none of them is late. It also has calls across shards, a gateway and four periods. |
-| The simulator's check of unserved time | It allows a gap between certificates of 0.9 to 1 s its length less 300 ms. It allowed those nothing. A longer gap is allowed its whole length, as before. | **Looser for gaps of 0.9 to 1 s,** and the same for longer ones. The old floor was wrong for counts in milliseconds: [lagging witnesses time such a gap as a second](unserved-seconds.md#from-seconds-to-milliseconds), and no served time is charged. Read by the tests' keeper. For an hour the check took 300 ms off every gap. Seed 2030 failed that with 1.227 s counted of a true 1.431, which breaks no promise, so we took that part back. A second reader traced the seed and agreed. The check compares totals, so a short gap's allowance could hide as much elsewhere. |
+| The simulator's check of unserved time | A gap between certificates of 0.9 to 1 s answers for the milliseconds that are charged at its own time, up to its length less 300 ms. It answered for none. | As strict for whole seconds, which were all that the old check saw: those must still fit the gaps of a second or more. For milliseconds its floor was wrong, since [lagging witnesses time such a gap as a second](unserved-seconds.md#from-seconds-to-milliseconds), and no served time is charged. **A first form was looser,** since it added the short gaps to a total, where they could hide as much elsewhere. A form that took 300 ms off every gap failed seed 2030, with 1.227 s counted of a true 1.431, which breaks no promise. |
+| The random runs with both very low limits and changes of the cluster file | They are refused with a reason, where they nearly always failed. | No check is lost. Only tests have those limits, a file's text does not carry them, and CI never ran that mix. |
 | `checkSaid`, for released claims | A claim that is made again may read up to 4 s more of the log. | Right, since [hours add up](claims-that-add-up.md) only if all shards read on. Every count must still be the same, and it may read no less. |
 | `TestTablesMultiplyAsTheLibraryDoes` | It compares sB − kA with the library, in groups of 1 to 17, where it compared one product and its negative. The function that it called [is gone](signatures-in-lanes.md). | As strict. It uses every entry that a reduced scalar can reach, and no other scalar gets that far. |
 | The tests that begin with `lengthy.Test` | A plain `go test` [skips them](quick-tests.md). | As strict in CI, which runs them all. |

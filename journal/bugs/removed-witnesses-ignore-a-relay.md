@@ -8,7 +8,7 @@ Found by the random runs, at seed 1062500001.
 
 **Fix.** A node that has left answers an overdue `Relay` of an earlier set with the hand-over, if the link has had no `Hello`.
 
-**Test.** `go test ./internal/lab/sim -run 'TestRandomRuns$' -seed 1062500001`, for as long as timings stay as they are. No scenario has it yet.
+**Test.** `TestRemovedWitnessesAnswerAClientThatHasOnlyRelayed`, which fails without the fix. Our first staging passed either way: a client whose call is not yet overdue greets the witnesses, and so hears of the change.
 
 **Cost.** One hand-over for each such relay.
 

@@ -151,6 +151,7 @@ var mutants = []mutant{
 	{changing + "trust a process that the stop does not list", "core/members/crossing.go", "Good: listed", "Good: true"},
 	{changing + "take the evidence away", "core/members/crossing.go", "c.loadBequest()", ""},
 	{changing + "tell nobody", "core/members/gossip.go", "c.tell(to, p.Set)", ""},
+	{changing + "ignore a relay after leaving", "core/members/messages.go", "m.Overdue && c.hasLeft()", "false"},
 	{changing + "ignore the fence", "core/members/members.go", "own.Set() > f.Set() && own.Includes(f)", "own == nil"},
 	{changing + "fence before the new set works", "core/members/fence.go", "if c.Established() {", "if true {"},
 	{changing + "give respites after the stop", "core/witness/respite.go", "case !w.hasOwnStop():", "case true:"},

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -61,12 +62,17 @@ func Run(seed uint64, log io.Writer, trace bool) (result Result, err error) {
 			err = fmt.Errorf("panic: %v\n%s", p, debug.Stack())
 		}
 	}()
+	r.tight = seed%BusySeeds >= TightSeeds
+	changes := seed%FullSeeds >= ChangeSeeds
+	if r.tight && changes {
+		return result, errors.New("no run has both very low limits and changes of the cluster file, whose text does not carry those limits")
+	}
 	cfg := r.config()
 	if seed >= AcrossSeeds {
 		r.across, cfg.Shards, cfg.Witnesses = new(across), pick(r, 2, 2, 3, 4), min(cfg.Witnesses, 5)
 	}
 	cfg.Seed, cfg.Log, cfg.Trace, cfg.Hasty = seed, log, trace, true
-	if seed%FullSeeds >= ChangeSeeds {
+	if changes {
 		r.owner, cfg.Hasty = new(owner), false // which a file's text does not carry
 	}
 	r.World = New(cfg)
@@ -74,7 +80,6 @@ func Run(seed uint64, log io.Writer, trace bool) (result Result, err error) {
 	r.File.Retention = pick(r, time.Second, time.Hour)
 	r.File.Sign(r.Owner)
 	r.Logged = r.logged
-	r.tight = seed%BusySeeds >= TightSeeds
 	if r.tight {
 		r.tighten()
 	}

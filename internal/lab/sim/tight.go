@@ -7,7 +7,7 @@ import (
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 )
 
-// TightSeeds can be added to the first seed of any kind of run. Its clients then
+// TightSeeds can be added to the first seed of any kind of run but ChangeSeeds. Its clients then
 // share keys, with limits so low that requests are refused and sessions dropped all the time.
 const TightSeeds = BusySeeds / 2
 

@@ -167,3 +167,31 @@ func changeTo(t *testing.T, w *sim.World, order *cluster.Fixture) {
 	t.Helper()
 	takesEffect(t, w, begin(t, w, order))
 }
+
+// The client's links break one at a time while a call is overdue, so each new one begins with a Relay.
+// A majority always counts as up, and the client neither greets anybody nor searches for a hand-over.
+func TestRemovedWitnessesAnswerAClientThatHasOnlyRelayed(t *testing.T) {
+	w := newWorld(t, sim.Config{})
+	client := w.AddClient(cluster.Worker, time.Minute)
+	commit(t, hold(t, client, "a"), "1")
+	w.Drop(sim.From(w.Coordinators...), sim.To(client.Node))
+	unanswered := w.Drop(sim.To(client.Node), sim.Is[*wire.Delivery])
+	call := client.Acquire(sim.Shared("a"))
+	w.Run(time.Second)
+	toFirst := sim.To(w.Witnesses...)
+	w.Tap(func(p *sim.Packet) {
+		if p.From == client.Node && toFirst(p) && sim.Is[*wire.Hello](p) && client.Session(0).File().Set() == 0 {
+			t.Errorf("the client greets %s, so the case is not staged", p.To)
+		}
+	})
+	for _, n := range w.Witnesses {
+		w.Break(client.Node, n)
+		w.Run(1500 * time.Millisecond)
+	}
+	away := w.Isolate(client.Node)
+	changeTo(t, w, w.ChangeWitnesses(3, 4, 5))
+	away.Remove()
+	if unanswered.Remove(); !call.AwaitGrant(3*time.Second) || call.Value(0) != "1" {
+		t.Errorf("the client waits for witnesses that have left: %v", call.Err)
+	}
+}
