@@ -46,7 +46,7 @@ type shortGap struct {
 }
 
 const (
-	nearlyASecond = 900 * time.Millisecond
+	leastShortGap = 900 * time.Millisecond
 	uncounted     = 300 * time.Millisecond // no witness counts a gap's beginning
 	misdated      = 400 * time.Millisecond // a diary leaves so much of a clock's error uncorrected
 )
@@ -54,7 +54,7 @@ const (
 func (s *stalls) end(w *World) {
 	if gap := w.now - s.since; gap >= time.Second {
 		s.total += gap
-	} else if gap >= nearlyASecond {
+	} else if gap >= leastShortGap {
 		short := shortGap{length: gap}
 		for _, n := range w.Witnesses {
 			short.ends = append(short.ends, n.Wall())
