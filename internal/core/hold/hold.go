@@ -221,16 +221,35 @@ func (r *Rule) Look(l *ledger.Ledger) {
 	}
 	clear(r.unplaced)
 	r.unplaced = r.unplaced[:0]
-	for _, o := range r.open {
-		if !r.doubt || r.came-o.first <= r.file.Tolerance {
-			break
-		}
+	late := 0
+	for r.doubt && late < len(r.open) && r.came-r.open[late].first > r.file.Tolerance {
+		late++
+	}
+	r.checkTogether(r.open[:late])
+	for _, o := range r.open[:late] {
 		if o.open {
 			r.check(o, l)
 		}
 	}
 	r.doubt = false
 	r.sweep()
+}
+
+// checkTogether does for many offers what genuine would do for each, in half the time.
+func (r *Rule) checkTogether(offers []*relay) {
+	var due []*relay
+	var frames []wire.Frame
+	for _, o := range offers {
+		if o.open && !o.genuine && !r.closing(o) {
+			due, frames = append(due, o), append(frames, o.Frame)
+		}
+	}
+	if len(due) < 2 {
+		return
+	}
+	for i, valid := range verify.OuterFrames(r.file, r.shard, frames) {
+		due[i].genuine = valid
+	}
 }
 
 func (r *Rule) place(s *session, l *ledger.Ledger) {

@@ -91,7 +91,7 @@ func (f *File) Issuer(c Credential) (sig.PublicKey, bool) {
 
 func (c *Credential) signer(cluster sig.Hash, keys []sig.PublicKey) (sig.PublicKey, bool) {
 	for _, key := range keys {
-		if sig.Verify(key, c.digest(cluster), c.Signature) {
+		if sig.VerifyServers(sig.Statement{Key: key, Digest: c.digest(cluster), Signature: c.Signature})[0] {
 			return key, true
 		}
 	}

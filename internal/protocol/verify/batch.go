@@ -122,12 +122,21 @@ func Frames(f *cluster.File, shard uint16, frames []wire.Frame) []bool {
 
 // OuterFrames is Frames without a look into bundles.
 func OuterFrames(f *cluster.File, shard uint16, frames []wire.Frame) []bool {
-	statements := make([]sig.Statement, len(frames))
+	statements := make([]sig.Statement, 0, len(frames))
 	for i := range frames {
-		statements[i] = frames[i].Statement()
+		statements = append(statements, frames[i].Statement())
+	}
+	for i := range frames {
+		if frames[i].Cosigned() { // old logs have first frames without one, so it is for the rules to skip those
+			statements = append(statements, frames[i].Costatement())
+		}
 	}
 	valid := sig.VerifyEach(statements)
+	valid, cosignatures := valid[:len(frames)], valid[len(frames):]
 	for i := range frames {
+		if frames[i].Cosigned() {
+			valid[i], cosignatures = valid[i] && cosignatures[0], cosignatures[1:]
+		}
 		valid[i] = valid[i] && belongs(f, shard, &frames[i])
 	}
 	return valid
@@ -152,17 +161,20 @@ func Unbundled(frames []wire.Frame) []wire.Frame {
 }
 
 func belongs(f *cluster.File, shard uint16, frame *wire.Frame) bool {
-	return frame.Shard == shard && (frame.Start == nil || frame.Start.Cluster == f.ID && cosigned(frame) &&
-		f.Enrolled(frame.Start.Credential(frame.Key)))
+	return frame.Shard == shard && (frame.Start == nil || frame.Start.Cluster == f.ID && f.Enrolled(frame.Start.Credential(frame.Key)))
 }
 
-// cosigned checks a first frame's cosignature. Old logs have frames without one, so it is for the rules to skip those.
-func cosigned(frame *wire.Frame) bool {
-	if frame.Cosignature == nil {
-		return true
+// told reports whether a MAC stands in for all of a frame's signatures. An earlier release's first frame has one for the enrolled key's alone.
+func told(witness *sig.PrivateKey, frame *wire.Frame, mac sig.MAC) bool {
+	statement := frame.Statement()
+	if !frame.Cosigned() {
+		return witness.Told(&statement, mac)
 	}
-	s := frame.Costatement()
-	return sig.Verify(s.Key, s.Digest, s.Signature)
+	co := frame.Costatement()
+	if witness.Told(&statement, mac) {
+		return sig.Verify(co.Key, co.Digest, co.Signature)
+	}
+	return witness.ToldBoth(&statement, &co, mac)
 }
 
 // ToldFrames is AllFrames for a witness that has a MAC for each signed frame, bundled or not. Only a
@@ -170,7 +182,7 @@ func cosigned(frame *wire.Frame) bool {
 func ToldFrames(witness *cluster.Member, shard uint16, frames []wire.Frame, macs []sig.MAC) error {
 	var untold []wire.Frame
 	for n, frame := range wire.WithSigned(frames) {
-		if statement := frame.Statement(); !witness.Key.Told(&statement, macs[n]) || !belongs(witness.File, shard, frame) {
+		if !told(witness.Key, frame, macs[n]) || !belongs(witness.File, shard, frame) {
 			untold = append(untold, *frame)
 			untold[len(untold)-1].Bundled = nil // they have MACs of their own
 		}

@@ -2,6 +2,7 @@ package verify_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/lockledger/lockledger/internal/base/sig"
@@ -42,5 +43,46 @@ func TestOnlyTheWorkersOwnMACStandsInForItsSignature(t *testing.T) {
 		if err := verify.ToldFrames(witness, 0, []wire.Frame{c.frame}, []sig.MAC{c.mac}); !errors.Is(err, c.want) {
 			t.Errorf("%s: got %v, want %v", name, err, c.want)
 		}
+	}
+}
+
+// A false cosignature that passes shows that it was not checked.
+func TestOnlyBothKeysMACsStandInForACosignature(t *testing.T) {
+	x := cluster.Generate(1, 3, 1, 1)
+	worker, witness, signer := x.Client(cluster.Worker, 0), x.Witness(0), sig.NewPrivateKey([32]byte{1})
+	c := worker.Credential
+	signed := wire.Frame{Number: 1, Start: &wire.Start{Cluster: x.File.ID, Role: c.Role, Rights: c.Rights, Enrolment: c.Signature}}
+	signed.SignFirst(worker.Key, signer)
+	garbled := signed
+	garbled.Cosignature = &sig.Signature{1}
+	garbled.Sign(worker.Key)
+	mac := func(f wire.Frame, first, second *sig.PrivateKey) (m sig.MAC) {
+		if first != nil {
+			m = first.MAC(witness.Credential.Key, new(f.Statement()))
+		}
+		if second != nil {
+			m = m.And(second.MAC(witness.Credential.Key, new(f.Costatement())))
+		}
+		return m
+	}
+	for name, c := range map[string]struct {
+		frame wire.Frame
+		mac   sig.MAC
+		want  error
+	}{
+		"honest":                    {signed, mac(signed, worker.Key, signer), nil},
+		"an earlier release":        {signed, mac(signed, worker.Key, nil), nil},
+		"the joint MAC is enough":   {garbled, mac(garbled, worker.Key, signer), nil},
+		"the profile alone":         {garbled, mac(garbled, worker.Key, nil), verify.ErrFrame},
+		"the profile twice":         {garbled, mac(garbled, worker.Key, worker.Key), verify.ErrFrame},
+		"the signer alone":          {garbled, mac(garbled, nil, signer), verify.ErrFrame},
+		"the signer's other frames": {garbled, mac(garbled, worker.Key, nil).And(mac(signed, nil, signer)), verify.ErrFrame},
+	} {
+		if err := verify.ToldFrames(witness, 0, []wire.Frame{c.frame}, []sig.MAC{c.mac}); !errors.Is(err, c.want) {
+			t.Errorf("%s: got %v, want %v", name, err, c.want)
+		}
+	}
+	if got := verify.Frames(x.File, 0, []wire.Frame{signed, garbled, signed}); !slices.Equal(got, []bool{true, false, true}) {
+		t.Errorf("the check of signatures gives %v", got)
 	}
 }

@@ -199,6 +199,12 @@ func (f *Frame) SignFirst(enrolled, signer *sig.PrivateKey) {
 	f.Sign(enrolled)
 }
 
+// JointMACs has a first frame's MACs stand in for its cosignature too.
+const JointMACs Feature = 5
+
+// Cosigned reports whether the frame is a first one, and has a Cosignature.
+func (f *Frame) Cosigned() bool { return f.Start != nil && f.Cosignature != nil }
+
 // Costatement is what a first frame's Cosignature says.
 func (f *Frame) Costatement() sig.Statement {
 	return sig.Statement{Key: f.Start.Signer, Digest: f.cosigned(), Signature: *f.Cosignature}
