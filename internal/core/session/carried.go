@@ -1,7 +1,6 @@
 package session
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -259,22 +258,4 @@ func (s *Session) behindGateway() time.Duration {
 		return last + waited
 	}
 	return 0
-}
-
-// A route that leaves a thin lease for so many leases in a row is taken to be that long.
-const thinLeases = 4
-
-// leaseIsThin reports whether grants should wait for a prompter renewal. A request that has queued in a gateway has
-// used up its lease there, and the rest might end before any respite could come. On a long route they wait for just one.
-func (s *Session) leaseIsThin() bool {
-	return s.route.carrier != nil && !s.leaseIsAmple() && (!s.longRoute || s.heldAt == 0 || s.respites.renewed < s.heldAt)
-}
-
-func (s *Session) leaseIsAmple() bool { return s.trustUntil-s.now >= s.Lease/2 }
-
-func (s *Session) noteHeldBack() {
-	if s.heldAt = cmp.Or(s.heldAt, s.now); len(s.heldBack) == 0 {
-		s.heldAt = 0
-	}
-	s.longRoute = !s.leaseIsAmple() && (s.longRoute || s.heldAt != 0 && s.now-s.heldAt >= thinLeases*s.Lease)
 }

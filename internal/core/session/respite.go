@@ -37,7 +37,7 @@ func (s *Session) stepPlea() time.Duration {
 	if s.deaf() && s.now < s.trustUntil && s.trustUntil+s.margin() > r.renewed+s.Lease {
 		s.sendReleases()
 	}
-	holds := s.now < s.trustUntil && slices.ContainsFunc(s.requests.Sorted(), (*Request).needsRespite) ||
+	holds := s.now < s.trustUntil && (s.holdsBack() || slices.ContainsFunc(s.requests.Sorted(), (*Request).needsRespite)) ||
 		(s.now < s.trustUntil || len(s.heldBack) > 0) && s.queuesWithLocks()
 	if r.pleaded = s.now; holds || s.queuesWithTickets() {
 		closes := s.lastClose
@@ -120,5 +120,8 @@ func (s *Session) receiveRespite(m *wire.Respite) {
 	r.until[m.Witness] = max(r.until[m.Witness], m.Asked+wire.RespiteFor(s.Lease))
 	if s.now < s.trustUntil { // a lease that has run out stays lost
 		s.trustTo(s.respiteEnd())
+	}
+	if s.holdsBack() && s.leaseIsAmple() {
+		s.tellWithHeldBack(nil)
 	}
 }
