@@ -31,6 +31,7 @@ func (w *witness) Leader() sig.PublicKey { return w.log.File.Coordinators[1].Key
 func (w *witness) Notices() (uint64, time.Duration) { return 1, 0 }
 
 func (w *witness) Opened() bool     { return true }
+func (w *witness) Waiting() int     { return 0 }
 func (w *witness) Sessions() Ledger { return w.log.Ledger }
 
 func (w *witness) Send(to core.Peer, m wire.Message) {

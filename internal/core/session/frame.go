@@ -85,7 +85,25 @@ func (s *Session) macs(f *wire.Frame) *wire.MACs {
 	for n := range witnesses {
 		macs.List[n] = key.MAC(witnesses[n].Key, &statement)
 	}
+	if f.Cosigned() && wire.JointMACs.In(s.file.MaxRules()) {
+		co := f.Costatement()
+		for n := range witnesses {
+			macs.List[n] = macs.List[n].And(s.Signer.MAC(witnesses[n].Key, &co))
+		}
+	}
 	return macs
+}
+
+// sendEmpty sends a renewal or a report. In a crowd those are a third of the frames, and without MACs every witness would check each in the round.
+// A first frame has none, nor has one behind gateways, since the secrets would cost more than the checks that they save.
+func (s *Session) sendEmpty() {
+	f := s.frame(nil)
+	if s.route.direct && s.lastOp > 0 {
+		macs := s.macs(f)
+		macs.Receipts = s.wanting.count > 0
+		s.toLeader(macs)
+	}
+	s.toLeader(f)
 }
 
 // own reports whether a stamp names one of the frames that the session has made, and none that is older than the last stamp's.

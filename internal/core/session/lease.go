@@ -63,7 +63,7 @@ func (s *Session) prod() {
 				return
 			}
 		}
-		s.toLeader(s.frame(nil))
+		s.sendEmpty()
 	}
 }
 

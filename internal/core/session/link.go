@@ -196,7 +196,7 @@ func costOf(d *wire.Delivery) int { return max(wire.Size(d), leastStray) }
 func (s *Session) follow(leader int, epoch wire.Epoch) {
 	l := &s.link
 	// A session that has asked along with its frames may hear of an epoch that is long open. If they are void after all, the leader says so.
-	asked := len(s.frames) > 0 && s.relays.askedAt >= s.frames[0].at && s.relays.overdue == 0 && l.claimed != epoch
+	asked := len(s.frames) > 0 && max(s.relays.askedAt, s.relays.triedAt) >= s.frames[0].at && s.relays.overdue == 0 && l.claimed != epoch
 	if l.linked && leader == l.leader && epoch.Set() == l.epoch.Set() && (!s.busy() || asked) && !s.awaitsLeader() && s.uplink == nil {
 		if l.epoch = epoch; asked { // the link still works
 			l.unjoined = epoch

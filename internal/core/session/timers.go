@@ -61,7 +61,7 @@ const (
 const (
 	// Links that are needed are tried again after this long, which doubles three times.
 	redialAfter = 100 * time.Millisecond
-	// A session that writes asks every witness again this often, since one may have hung or returned.
+	// A session that writes asks the witnesses again this often, since one may have hung or returned.
 	rankEvery = 10 * time.Second
 	// A session dials a standby again at its first work once this long has passed, and up to four times as long.
 	// Thousands lose it at once, and should not all return at once.

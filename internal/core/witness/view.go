@@ -22,6 +22,7 @@ func (v view) Writing() uint64                { return v.w.Writing() }
 func (v view) Good() bool                     { return v.w.good() }
 func (v view) Promise() wire.Epoch            { return v.w.promise() }
 func (v view) Opened() bool                   { return v.w.epoch.opened }
+func (v view) Waiting() int                   { return v.w.rule.Waiting() }
 func (v view) Base() uint64                   { return v.w.base() }
 func (v view) SavedIndex() uint64             { return v.w.disk.index }
 func (v view) Tip() wire.Position             { return v.w.Ledger.Tip() }
