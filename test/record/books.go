@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"math/rand/v2"
 	"os/exec"
+	"slices"
 	"strings"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 type books struct {
 	*loader
 	program string
+	source  []string // the flags that name the book
 }
 
 // written is a write as those commands print it.
@@ -38,7 +40,7 @@ func (w *written) key() Key {
 }
 
 func (b books) ask(ctx context.Context, o *Op, args ...string) (printed []byte, err error) {
-	args = append(args, "--json", "--archive", b.dir+"/archive", "--out", b.dir+"/proofs/"+o.ID+".proof")
+	args = slices.Concat(args, b.source, []string{"--json", "--out", b.dir + "/proofs/" + o.ID + ".proof"})
 	cmd := exec.CommandContext(ctx, b.program, args...) //nolint:gosec // the driver names the program
 	var said bytes.Buffer
 	cmd.Stderr = &said
@@ -65,29 +67,45 @@ func (b books) statement(ctx context.Context, name string, from int64, export *O
 			o.Call, o.Parent = 1, ""
 		}
 		given++
-		emit(&Op{ID: b.id(), Client: o.ID, Kind: "commit", Call: now(), Got: now(), Nth: given, Names: strings.Fields(w.Once), Partial: w.Partial, Msg: w.Key, Keys: []Key{w.key()}})
+		emit(b.line(o, given, w))
 	}
 	emit(o)
 	emit(&Op{ID: b.id(), Client: o.ID, Kind: "upto", Call: export.Call, Got: export.Got, Nth: given})
+}
+
+func (b books) line(statement *Op, nth int, w written) *Op {
+	return &Op{ID: b.id(), Client: statement.ID, Kind: "commit", Call: now(), Got: now(), Nth: nth, Names: strings.Fields(w.Once), Partial: w.Partial, Msg: w.Key, Keys: []Key{w.key()}}
+}
+
+type printedJob struct {
+	Partial     bool
+	Ending, Key string
+	Writes      []written
+}
+
+func parseJob(printed []byte) (job printedJob) {
+	insist(json.Unmarshal(printed, &job))
+	return job
 }
 
 // job writes down how the archive says that a job has ended, and its writes as a stream of one commit.
 func (b books) job(ctx context.Context, delivery *Op) {
 	o := &Op{ID: b.id(), Kind: "ending", Once: delivery.Once, Date: delivery.Date, Call: now()}
 	printed, err := b.ask(ctx, o, "job", o.Once)
-	var job struct {
-		Partial     bool
-		Ending, Key string
-		Writes      []written
-	}
+	var job printedJob
 	if err == nil {
-		insist(json.Unmarshal(printed, &job))
+		job = parseJob(printed)
 	}
 	o.Got, o.Ending = now(), job.Ending
-	if emit(o); len(job.Writes) > 0 && !job.Partial {
-		s := &Op{ID: b.id(), Kind: "stream", How: "job", Call: 1}
+	emit(o)
+	b.jobsWrites(job, o.Once, "job", "")
+}
+
+func (b books) jobsWrites(job printedJob, id, how, prefix string) {
+	if len(job.Writes) > 0 && !job.Partial {
+		s := &Op{ID: b.id(), Kind: "stream", How: how, Prefix: prefix, Call: 1}
 		s.Client = s.ID
-		commit := &Op{ID: b.id(), Client: s.ID, Kind: "commit", Call: now(), Got: now(), Nth: 1, Names: []string{o.Once}, Msg: job.Key}
+		commit := &Op{ID: b.id(), Client: s.ID, Kind: "commit", Call: now(), Got: now(), Nth: 1, Names: []string{id}, Msg: job.Key}
 		for _, w := range job.Writes {
 			commit.Keys = append(commit.Keys, w.key())
 		}

@@ -246,6 +246,7 @@ func check(ops []*Op, events []event) *checker {
 	c.earlyRuns()
 	c.feed()
 	c.watches()
+	c.members()
 	c.freezes()
 	c.gets()
 	c.lists()

@@ -29,7 +29,7 @@ func (c *checker) wasClosed(s step) bool {
 // errors: each error fits its call, and each call ends in time.
 func (c *checker) errors() {
 	for _, o := range c.ops {
-		if oneOf(o.Kind, "stream upto broke refusal ending close") || oneOf(o.How, "export past") {
+		if oneOf(o.Kind, "stream upto broke refusal ending question close") || oneOf(o.How, "export past") {
 			continue
 		}
 		switch c.counts["calls "+o.Kind]++; o.Kind {

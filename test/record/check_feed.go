@@ -93,7 +93,7 @@ func (c *checker) feed() {
 				}
 			}
 			if writer == nil {
-				if !slices.ContainsFunc(c.records[o.Keys[0].Name].uses, func(u use) bool { return u.out != no && u.Call < o.Got && sent(u.Op, o) }) {
+				if !slices.ContainsFunc(c.records[o.Keys[0].Name].uses, func(u use) bool { return u.out != no && u.Call < o.Got && sent(u.Op, o, s) }) {
 					c.bad("the feed has a commit that nobody made", "%v %v", o, o.Keys)
 				}
 				continue
@@ -105,7 +105,7 @@ func (c *checker) feed() {
 			}
 			// Any delivery of an Apply's job may be the one that ran, unless this one was told so.
 			sure := c.byID[writer.Client] != nil && (writer.Once == "" || !c.floating[writer])
-			if !sent(writer, o) || sure && !c.mayBeBy(writer, keys[o.Msg]) {
+			if !sent(writer, o, s) || sure && !c.mayBeBy(writer, keys[o.Msg]) {
 				c.bad("the feed's commit is not what was sent", "%v %v %v: %v", o, o.Names, o.Keys, writer)
 			}
 			if c.acked(writer) < s.Call {
@@ -159,12 +159,16 @@ func (c *checker) mayBeBy(o *Op, profile string) bool {
 }
 
 // sent reports whether a call has the id and all the writes of a commit in the feed.
-func sent(o, commit *Op) bool {
+func sent(o, commit, stream *Op) bool {
 	asked := map[string]Key{}
 	for _, k := range o.Keys {
 		asked[k.Name] = k
 	}
-	hasID := strings.Join(commit.Names, " ") == o.Once || commit.Partial && commit.Names == nil
+	id := o.Once
+	if stream.How == "member" && !strings.HasPrefix(id, memberIDs) {
+		id = ""
+	}
+	hasID := strings.Join(commit.Names, " ") == id || commit.Partial && commit.Names == nil
 	return hasID && !slices.ContainsFunc(commit.Keys, func(w Key) bool {
 		k := asked[w.Name]
 		old, _ := number(w.Old)

@@ -59,7 +59,7 @@ func (c *checker) quorum() {
 		case "quorum":
 			c.counts["times without a quorum"]++
 			for _, o := range c.ops {
-				if o.Call > from && o.Call < e.T && !oneOf(o.Kind, "open close stream upto broke refusal watch") && o.How != "past" {
+				if o.Call > from && o.Call < e.T && !oneOf(o.Kind, "open close stream upto broke refusal question watch") && o.How != "past" {
 					c.counts["calls without a quorum"]++
 					if o.Err == "ctx" && o.Deadline-o.Call > 2500*ms && o.Got < e.T && o.Kind != "update" && !c.wasPaused(o, o.Call, o.Got) {
 						c.bad("an ended context in an outage is not ErrUnavailable", "%v %s", o, o.Msg)

@@ -253,7 +253,7 @@ func (w *worker) job() {
 		names, tag := w.pick(r, "aaaar", w.count(r))
 		w.c = w.clients[w.r.IntN(len(w.clients))].Load()
 		o := w.op(kind)
-		o.Once, o.Variant, o.Date = fmt.Sprintf("job%d{t%d}", n, tag), variant, date
+		o.Once, o.Variant, o.Date = fmt.Sprintf("job%d/%d{t%d}", n%2, n, tag), variant, date
 		if variant == "off" {
 			kind, o.Kind = "calloff", "calloff"
 		}

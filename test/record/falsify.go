@@ -1,6 +1,7 @@
 package main
 
 import (
+	"encoding/base64"
 	"fmt"
 	"slices"
 	"strconv"
@@ -56,6 +57,10 @@ func falsify(dir string) int {
 	}
 	mode := func(name string, more ...event) bool {
 		return set(&extra, append([]event{{What: "config", Mode: name, Shards: base.shards, Retention: base.retention}}, more...))
+	}
+	raised := inf
+	if i := slices.IndexFunc(events, func(e event) bool { return e.What == "raising" }); i >= 0 {
+		raised = events[i].T
 	}
 	lies := []struct {
 		rule string
@@ -330,6 +335,45 @@ func falsify(dir string) int {
 			return o.Kind == "watch" && o.Parent != "" && set(k, base.byID[o.Parent].Keys[0])
 		}},
 
+		{"a stale read", func(o *Op, k *Key) bool { // a watch ends on an old value
+			return o.Kind == "watch" && o.Parent == "" && hot(k) && state(k, k.Ver-1) != nil && state(k, k.Ver).known < o.Call && set(&k.Val, state(k, k.Ver-1).val) && set(&k.Ver, k.Ver-1)
+		}},
+		{"one version, two values", func(o *Op, k *Key) bool { return o.Kind == "watch" && hot(k) && set(&k.Val, "12345") }},
+
+		// Large jobs.
+		{"acknowledged write is lost", func(o *Op, _ *Key) bool { // one write of hundreds
+			if len(o.Keys) <= 256 || !o.applied() && !committed(o) {
+				return false
+			}
+			i := slices.IndexFunc(o.Keys, func(k Key) bool { return k.Act == "add" && base.records[k.Name].final == 1 })
+			return i >= 0 && swept(o.Keys[i].Name, func(s *Key) { s.Ver, s.Val = 0, none })
+		}},
+		{"a wrong sum", func(o *Op, _ *Key) bool { // in one of its last records
+			i := len(o.Keys) - 2 // the marker follows
+			return o.applied() && i > 256 && o.Keys[i].Act == "add" && state(&o.Keys[i], o.Keys[i].Ver-1) != nil && set(&o.Keys[i].Amount, o.Keys[i].Amount+1)
+		}},
+
+		// Upgrades.
+		{"error without its cause", func(o *Op, _ *Key) bool { // a program that knows the new rules is shut out
+			return o.Kind == "read" && o.Err == "ok" && o.Call > raised && !base.mayBeDenied(o, o.Got) && set(&o.Err, "denied")
+		}},
+		{"a stale read", func(o *Op, k *Key) bool { // the rise of the rules undoes the last write before it
+			if o.Kind != "read" || o.Call < raised || !k.Seen || k.Ver == 0 || k.Name[0] != 'a' || state(k, k.Ver-1) == nil || state(k, k.Ver).known > raised {
+				return false
+			}
+			return set(&k.Val, state(k, k.Ver-1).val) && set(&k.Ver, k.Ver-1)
+		}},
+
+		// A confined member of the book.
+		{"rights are not kept to", func(o *Op, _ *Key) bool { return o.Kind == "question" && o.Err == "denied" && set(&o.Err, "ok") }},
+		{"rights are not kept to", func(o *Op, _ *Key) bool { return o.Kind == "question" && o.Err == "ok" && set(&o.Err, "denied") }},
+		{"not its own", func(o *Op, _ *Key) bool { // within a proof
+			return o.Kind == "question" && set(&o.Names, leaks([]byte(base64.StdEncoding.EncodeToString([]byte("\x00r/7/{t1}"+strings.Repeat("\x00", 32))))))
+		}},
+		{"not what was sent", func(o *Op, k *Key) bool { // another's id on its own line
+			return o.Kind == "commit" && base.byID[o.Client].How == "member" && o.Names == nil && !o.Partial && writer(k) != nil && writer(k).Once != "" && set(&o.Names, []string{writer(k).Once})
+		}},
+
 		// Freezes.
 		{"frozen cluster serves", func(o *Op, _ *Key) bool { return o.applied() && frozen(o.Call-1, o.Got+1) }},
 		{"frozen cluster serves", func(o *Op, _ *Key) bool { return o.holds() && o.Valid > o.Got+ms && frozen(o.Valid-2, o.Valid-1) }},
@@ -410,7 +454,7 @@ func falsify(dir string) int {
 		ops, extra = clone(saved), nil
 		told := slices.ContainsFunc(slices.Concat(ops[len(ops)/3:], ops[:len(ops)/3]), func(o *Op) bool {
 			if len(o.Keys) == 0 {
-				return slices.Contains([]string{"list", "calloff", "upto", "stream", "ending"}, o.Kind) && lie.do(o, &Key{Name: "n/0/{t0}"})
+				return slices.Contains([]string{"list", "calloff", "upto", "stream", "ending", "question"}, o.Kind) && lie.do(o, &Key{Name: "n/0/{t0}"})
 			}
 			return lie.do(o, &o.Keys[0])
 		})

@@ -191,6 +191,13 @@ func follow(args []string) {
 			}
 		})
 	}
+	if *book != "" {
+		wg.Go(func() {
+			for ; running.Err() == nil; time.Sleep(rand.N(time.Second)) {
+				books{l, *bin, []string{"--books", *book, "--profile", "member"}}.asMember(running)
+			}
+		})
+	}
 	s := l.resumed(c, *file)
 	for running.Err() == nil {
 		if s == nil {

@@ -23,6 +23,7 @@ type loader struct {
 	dir, name, profile       string
 	gateways, agents, puppet string
 	early, walled, dated     bool
+	ballast                  bool
 	lease, maxHold           time.Duration
 	rate                     float64
 	most                     int
@@ -77,6 +78,7 @@ func parseLoad(args []string) *loader {
 	f.BoolVar(&l.early, "early", false, "commit early")
 	f.BoolVar(&l.walled, "walled", false, "there is no route to the nodes, so do not list")
 	f.BoolVar(&l.dated, "dated", false, "deliver only jobs with a date, as Java demands")
+	f.BoolVar(&l.ballast, "ballast", false, "also fill a shard and empty it, by turns")
 	f.DurationVar(&l.lease, "lease", 5*time.Second, "each client's")
 	f.DurationVar(&l.maxHold, "maxhold", 0, "each client's")
 	f.Float64Var(&l.rate, "rate", 300, "calls a second")
@@ -128,7 +130,12 @@ func load(args []string) {
 	}
 	idle := make(chan struct{})
 	go func() {
+		var beside sync.WaitGroup
+		if l.ballast {
+			beside.Go(l.shiftBallast)
+		}
 		l.offer()
+		beside.Wait()
 		close(idle)
 		insist(os.WriteFile(l.dir+"/"+l.name+".idle", nil, 0o600))
 	}()

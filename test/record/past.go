@@ -24,6 +24,7 @@ func past(dir, program, profile, atZero string) {
 	defer cancel()
 	l, c := &loader{name: "past", dir: dir}, must(ll.Open(ctx, profile))
 	defer c.Close()
+	book := books{l, program, []string{"--archive", dir + "/archive"}}
 	var last *stream
 	for range pastExports {
 		at := ops[rand.IntN(len(ops))].Call
@@ -33,10 +34,10 @@ func past(dir, program, profile, atZero string) {
 			for range questionsPerExport {
 				earlier := ops[rand.IntN(len(ops))]
 				if len(earlier.Keys) > 0 && earlier.Call < at {
-					books{l, program}.statement(ctx, earlier.Keys[0].Name, earlier.Call-rand.Int64N(2)*rand.Int64N(earlier.Call-ops[0].Call+1), o)
+					book.statement(ctx, earlier.Keys[0].Name, earlier.Call-rand.Int64N(2)*rand.Int64N(earlier.Call-ops[0].Call+1), o)
 				}
 				if earlier.Once != "" {
-					books{l, program}.job(ctx, earlier)
+					book.job(ctx, earlier)
 				}
 			}
 		}

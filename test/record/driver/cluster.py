@@ -123,9 +123,12 @@ class Cluster:
         must(self.run("init", "--owner", "owner", "--out", "public", *flags))
         roles = dict.fromkeys(["worker0", "worker1", *self.agents], "worker") | {"operator": "operator"}
         roles |= dict.fromkeys(self.readers + self.keepers, "reader") | dict.fromkeys(self.gateways, "gateway")
+        roles |= {"member": "reader --read a/ --read job0/"} if self.keepers else {}  # see member.go
         for name, role in roles.items():
             key = self.new_key(name)
-            must(self.run("enrol", "--owner", "owner", "--role", role, "--key", key, "--out", f"public/{name}"))
+            must(
+                self.run("enrol", "--owner", "owner", "--role", *role.split(), "--key", key, "--out", f"public/{name}")
+            )
             note("key", name, key)
         for name in [*self.nodes, *roles]:
             sh(f"cp public/{name}/* {name}/")
@@ -160,7 +163,7 @@ class Cluster:
             )
         else:
             flags.update(reopen="4s" if n % 5 == 4 else "0s", maxhold="300ms" if n % 5 == 2 else "0s")
-            flags.update(nap=options.nap if n >= 5 else "0s")
+            flags.update(nap=options.nap if n >= 5 else "0s", ballast=n == 0 and bool(options.memory))
         return [self.recorder, "load", *(f"-{flag}={value}" for flag, value in flags.items()), *options.load.split()]
 
     def _command(self, name: str) -> list[str]:

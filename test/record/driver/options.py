@@ -35,7 +35,7 @@ def parse() -> argparse.Namespace:
     flag("--split", type=int, default=1, help="witness processes in each site")
     flag("--coordinators", type=int, default=2, help="the cluster's")
     flag("--retention", type=seconds, default="1h", help="with 3s, deleted records and ids are forgotten in the run")
-    flag("--memory", default="", help="each witness's limit, such as 100MiB, so that shards fill")
+    flag("--memory", default="", help="each witness's limit, such as 160MiB; a client then fills the shards by turns")
     flag("--gateways", type=int, default=2, help="which every second client uses")
     flag("--walled", type=int, default=1, help="so many of those have no route to the nodes")
     flag("--agents", type=int, default=0, help="which every third client uses")
