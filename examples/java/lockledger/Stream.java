@@ -11,8 +11,10 @@ import java.io.IOException;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -33,6 +35,11 @@ final class Stream {
   private static final long FRESH_MS = 20;
   /** Ticks are counted, since time also passes while this process is paused. */
   private static final int TICK_MS = 500, SILENT_TICKS = 6;
+  /**
+   * So many new calls may be ahead of a renewal, commit or release. A Stamp's answer shows that the agent has read
+   * them. To count calls until their own answers would count those that wait for locks.
+   */
+  private static final int WINDOW = 512;
   static final long BRIEF_NS = 5_000_000_000L;
   static final ScheduledThreadPoolExecutor TIMER = new ScheduledThreadPoolExecutor(1, Stream::daemon);
 
@@ -64,7 +71,20 @@ final class Stream {
     }
   }
 
-  private record Call(int kind, Hold hold, long sent, CompletableFuture<Answer> answer) {}
+  /** A call under way. */
+  private static final class Call extends CompletableFuture<Answer> {
+    final int kind, number;
+    final Hold hold;
+    Bytes body; // until it is sent
+    long sent;
+
+    Call(int kind, int number, Bytes body, Hold hold) {
+      this.kind = kind;
+      this.number = number;
+      this.body = body;
+      this.hold = hold;
+    }
+  }
 
   final String address;
   /** The agent's key, once it is admitted. */
@@ -76,11 +96,15 @@ final class Stream {
   private final Socket plain, socket;
   private final LinkedBlockingQueue<Bytes> outbox = new LinkedBlockingQueue<>();
   private final Map<Integer, Call> calls = new HashMap<>();
+  /** New calls that wait for room. */
+  private final Set<Call> line = new LinkedHashSet<>();
   private final Map<Integer, Hold> holds = new HashMap<>();
   private final Thread writer = daemon(this::write);
   private final Future<?> ticker;
   private volatile long heard = Clock.now();
-  private int number, quietTicks;
+  private int number, quietTicks, room = WINDOW;
+  /** The room that the answer of a Stamp will give back, or zero. */
+  private int marked;
   private String ending;
 
   /** Takes a TLS socket, and the one under it. */
@@ -136,10 +160,32 @@ final class Stream {
     do {
       number = number % Integer.MAX_VALUE + 1;
     } while (calls.containsKey(number) || holds.containsKey(number));
-    var call = new Call(kind, hold, Clock.now(), new CompletableFuture<>());
+    var call = new Call(kind, number, body, hold);
     calls.put(number, call);
-    send(kind, number, body);
-    return call.answer;
+    if (hold != null || kind == Wire.HELLO || kind == Wire.STAMP || kind == Wire.HAND_OVER) {
+      send(call);
+    } else {
+      line.add(call);
+      fillWindow();
+    }
+    return call;
+  }
+
+  private synchronized void fillWindow() {
+    for (var waiting = line.iterator(); room > 0 && waiting.hasNext(); room--) {
+      send(waiting.next());
+      waiting.remove();
+    }
+    if (marked == 0 && room <= WINDOW / 2) {
+      marked = WINDOW - room;
+      submit(Wire.STAMP, Wire.NO_OPTIONS, null).thenRun(this::regainRoom);
+    }
+  }
+
+  private synchronized void regainRoom() {
+    room += marked;
+    marked = 0;
+    fillWindow();
   }
 
   /** Releases a grant, if it is still open. */
@@ -153,11 +199,23 @@ final class Stream {
         release(late.hold);
       }
     });
-    calls.forEach((own, call) -> {
-      if (call.answer == answer && call.hold == null) {
-        send(Wire.CANCEL, own, Bytes.EMPTY);
-      }
-    });
+    if (answer instanceof Call call && call.hold == null && calls.get(call.number) == call) {
+      withdraw(call);
+    }
+  }
+
+  private void withdraw(Call call) {
+    if (line.remove(call)) {
+      calls.remove(call.number);
+    } else {
+      send(Wire.CANCEL, call.number, Bytes.EMPTY);
+    }
+  }
+
+  private void send(Call call) {
+    call.sent = Clock.now();
+    send(call.kind, call.number, call.body);
+    call.body = null;
   }
 
   private void send(int kind, int own, Bytes body) {
@@ -210,7 +268,7 @@ final class Stream {
         holds.put(own, hold);
       }
       calls.remove(own);
-      if (!call.answer.complete(new Answer(failed, body, hold == call.hold ? null : hold)) && hold != call.hold) {
+      if (!call.complete(new Answer(failed, body, hold == call.hold ? null : hold)) && hold != call.hold) {
         release(hold);
       }
     } else if (failed) {
@@ -245,11 +303,11 @@ final class Stream {
     if (holds.values().stream().noneMatch(hold -> hold.until > Clock.now())) {
       end("it is silent", null);
     }
-    calls.forEach((own, call) -> {
-      if (call.hold == null && call.answer.completeExceptionally(unanswered(call, "it is silent"))) {
-        send(Wire.CANCEL, own, Bytes.EMPTY);
+    for (Call call : List.copyOf(calls.values())) {
+      if (call.hold == null && call.completeExceptionally(unanswered(call, "it is silent"))) {
+        withdraw(call);
       }
-    });
+    }
   }
 
   /** Releases each grant, and closes the stream once the agent has confirmed that, or after a few seconds. */
@@ -277,9 +335,10 @@ final class Stream {
     retired = true;
     for (Call call : calls.values()) {
       boolean refused = refusal != null && call.kind == Wire.HELLO;
-      call.answer.completeExceptionally(refused ? new AgentException(refusal, why) : unanswered(call, why));
+      call.completeExceptionally(refused ? new AgentException(refusal, why) : unanswered(call, why));
     }
     calls.clear();
+    line.clear();
     List.copyOf(holds.values()).forEach(this::forget);
     ticker.cancel(false);
     writer.interrupt();
@@ -295,7 +354,8 @@ final class Stream {
   }
 
   private AgentException unanswered(Call call, String why) {
-    return AgentException.unanswered(Wire.writes(call.kind), "no reply from the agent at " + address + ": " + why);
+    boolean mayHaveWritten = Wire.writes(call.kind) && call.body == null;
+    return AgentException.unanswered(mayHaveWritten, "no reply from the agent at " + address + ": " + why);
   }
 
   static Thread daemon(Runnable work) {

@@ -7,6 +7,7 @@ import math
 import os
 import ssl
 import struct
+from collections import deque
 from collections.abc import Callable
 from typing import TYPE_CHECKING, Any, cast
 
@@ -25,6 +26,9 @@ _TICK = 0.5
 _SILENT_TICKS = 6  # ticks are counted, since time also passes while this process is too busy to listen
 _BRIEF_WAIT = 5  # for the calls that take no timeout from their callers
 _HELLO_NUMBER = 1
+# So many new calls may be ahead of a renewal, commit or release. A Stamp's answer shows that the agent has read them,
+# and this process the answers before it. To count calls until their own answers would count those that wait for locks.
+_WINDOW = 512
 _STAMP = Request("Stamp", {})
 
 
@@ -93,7 +97,11 @@ class Stream(asyncio.Protocol):
         self._transport: asyncio.Transport | None = None
         self._calls: dict[int, Call] = {}
         self._holds: dict[int, Hold] = {}
-        self._outbox: list[Call] = []
+        self._outbox: list[Call] = []  # about grants, and those that have left the line
+        self._line: deque[Call] = deque()  # new calls that wait for room
+        self._flush_is_due = False
+        self._room = _WINDOW
+        self._marker, self._marked = 0, 0  # a Stamp's number, and the room that its answer gives back
         self._number = _HELLO_NUMBER
         self._probe = _HELLO_NUMBER  # no call is sent until this Hello or Stamp is answered
         self._greeted = asyncio.Event()
@@ -149,9 +157,10 @@ class Stream(asyncio.Protocol):
             call.sent = now()
             self._transport.write(wire.message(request.kind, call.number, body))
             return call
-        if not self._outbox:
+        if not self._flush_is_due:
+            self._flush_is_due = True
             self._loop.call_soon(self._flush)
-        self._outbox.append(call)
+        (self._outbox if hold else self._line).append(call)
         return call
 
     def abandon(self, call: Call) -> None:
@@ -179,15 +188,23 @@ class Stream(asyncio.Protocol):
                 return number
 
     def _flush(self, probed: bool = False) -> None:
+        self._flush_is_due = False
         if self._probe or not self._transport:
             return
+        while self._line and self._room:
+            self._outbox.append(call := self._line.popleft())
+            self._room -= call.number in self._calls
         calls, at = [call for call in self._outbox if call.number in self._calls], now()
         if not probed and at - self._heard > _FRESH and any(call.request.writes for call in calls):
             return self._send_probe()
         self._outbox = []
         for call in calls:
             call.sent = at
-        self._transport.write(b"".join([wire.message(call.request.kind, call.number, call.body) for call in calls]))
+        messages = [wire.message(call.request.kind, call.number, call.body) for call in calls]
+        if not self._marker and self._room <= _WINDOW // 2:
+            self._marker, self._marked = self._next_number(), _WINDOW - self._room
+            messages.append(wire.message(wire.STAMP, self._marker, _STAMP.encode()))
+        self._transport.write(b"".join(messages))
 
     def _send_probe(self) -> None:
         if self._transport and not self._probe:
@@ -221,6 +238,9 @@ class Stream(asyncio.Protocol):
             elif number == self._probe != _HELLO_NUMBER:
                 self._probe = 0
                 self._flush(probed=True)
+            elif number == self._marker != 0:
+                self._marker, self._room = 0, self._room + self._marked
+                self._flush()
             elif number == _HELLO_NUMBER and kind == wire.DONE:
                 self._greeted.set()
             elif kind == wire.FAILED:
@@ -312,7 +332,7 @@ class Stream(asyncio.Protocol):
 
     def _end(self, why: str, refusal: AgentError | None = None) -> None:
         self.retired = self._ended = True
-        calls, self._calls, self._outbox = self._calls, {}, []
+        calls, self._calls, self._outbox, self._line = self._calls, {}, [], deque()
         for call in calls.values():
             self._fail(call, why, refusal)
         for hold in list(self._holds.values()):

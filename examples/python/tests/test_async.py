@@ -6,7 +6,7 @@ import os
 from collections.abc import Callable, Coroutine
 from typing import Any
 
-from lockledger import AsyncAgent, AsyncGrant, Change, Locks
+from lockledger import AsyncAgent, AsyncGrant, Change, Locks, wire
 
 from .rig import SOCKET, AgentTest, suspended
 
@@ -108,3 +108,22 @@ class AsyncTest(AgentTest):
         for _ in range(20):
             asyncio.run(agent.get(["closed"]))
         self.assertLessEqual(len(os.listdir("/proc/self/fd")), before)
+
+    @in_loop
+    async def test_a_commit_passes_new_calls(self) -> None:
+        relay = self.relay()
+        relayed = AsyncAgent(relay.path)
+        async with await relayed.acquire({"exclusive": ["passing"]}) as grant:
+            reads = [asyncio.ensure_future(relayed.get([f"passed/{n}"])) for n in range(3000)]
+            await asyncio.sleep(0)
+            await grant.commit()
+        self.assertEqual(await asyncio.gather(*reads), [[None]] * 3000)
+        self.assertLessEqual(relay.kinds[: relay.kinds.index(wire.COMMIT)].count(wire.GET), 512)
+
+    @in_loop
+    async def test_calls_that_wait_for_a_lock_keep_no_other_back(self) -> None:
+        async with await agent.acquire({"exclusive": ["awaited"]}):
+            reads = [asyncio.ensure_future(agent.get(["awaited"])) for _ in range(3000)]
+            await asyncio.sleep(0)
+            self.assertEqual(await agent.get(["not awaited"]), [None])
+        self.assertEqual(await asyncio.gather(*reads), [[None]] * 3000)

@@ -17,6 +17,11 @@ const freshMs = 20;
 /** Ticks are counted, since time also passes while this process is too busy to listen. */
 const [tickMs, silentTicks, briefTicks] = [500, 6, 10];
 const [headSize, maxAnswer, helloNumber] = [9, 2 ** 31, 1];
+/**
+ * So many new calls may be ahead of a renewal, commit or release. A Stamp's answer shows that the agent has read them,
+ * and this process the answers before it. To count calls until their own answers would count those that wait for locks.
+ */
+const windowSize = 512;
 /** These take no signal from their callers. */
 const brief = [kinds.Release, kinds.HandOver];
 const release = new Request("Release", {});
@@ -85,7 +90,15 @@ export class Stream {
   readonly #calls = new Map<number, Call>();
   readonly #holds = new Map<number, Hold>();
   readonly #ticker = setInterval(() => this.#tick(), tickMs).unref();
+  /** Calls about grants, and those that have left the line. */
   #outbox: Call[] = [];
+  /** New calls that wait for room. */
+  readonly #line: Call[] = [];
+  #flushIsDue = false;
+  #room = windowSize;
+  /** A Stamp's number, and the room that its answer gives back. */
+  #marker = 0;
+  #marked = 0;
   #number = helloNumber;
   /** Nothing else is sent until this Hello or Stamp is answered. */
   #probe = helloNumber;
@@ -121,10 +134,18 @@ export class Stream {
       setImmediate(() => this.#end(new Error("the stream is closed")));
     } else if (request.kind === kinds.HandOver) {
       this.socket.write(message(request.kind, call.number, body), "latin1"); // the agent may be admitted only after it
-    } else if (this.#outbox.push(call) === 1) {
-      setImmediate(() => this.#flush());
+    } else {
+      this.#queue(call);
     }
     return call;
+  }
+
+  #queue(call: Call): void {
+    (call.hold ? this.#outbox : this.#line).push(call);
+    if (!this.#flushIsDue) {
+      this.#flushIsDue = true;
+      setImmediate(() => this.#flush());
+    }
   }
 
   /** Whether the call is still without its answer. */
@@ -159,8 +180,14 @@ export class Stream {
   }
 
   #flush(probed = false): void {
+    this.#flushIsDue = false;
     if (this.#probe || this.socket.destroyed) {
       return;
+    }
+    while (this.#room > 0 && this.#line.length > 0) {
+      const next = this.#line.splice(0, this.#room).filter((call) => this.#calls.has(call.number));
+      this.#outbox.push(...next);
+      this.#room -= next.length;
     }
     const calls = this.#outbox.filter((call) => this.#calls.has(call.number));
     if (!probed && recently() - this.#heard > freshMs && calls.some((call) => call.request.writes)) {
@@ -177,6 +204,10 @@ export class Stream {
         this.socket.write(bytes, "latin1"); // a string's length has a limit
         bytes = "";
       }
+    }
+    if (!this.#marker && this.#room <= windowSize / 2) {
+      [this.#marker, this.#marked] = [this.#nextNumber(), windowSize - this.#room];
+      bytes += message(kinds.Stamp, this.#marker, u16(0));
     }
     this.socket.write(bytes, "latin1");
   }
@@ -236,6 +267,9 @@ export class Stream {
         this.#answer(call, body);
       } else if (number === this.#probe && number !== helloNumber) {
         this.#resume();
+      } else if (number === this.#marker && number !== 0) {
+        [this.#marker, this.#room] = [0, this.#room + this.#marked];
+        this.#flush();
       } else if (number === helloNumber && kind === kinds.Done && !this.#greeted) {
         this.#greeted = true;
         this.address = `${this.socket.remoteAddress}:${this.socket.remotePort}`;

@@ -32,6 +32,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import lockledger.checks.Bytes;
@@ -321,6 +322,29 @@ final class AgentTest {
     agent.acquire(Locks.exclusive("closed").noWait()).close();
     expect("lost", true, grant.isLost());
     expectFailure(CANCELED, "", () -> brief.read("closed"));
+  }
+
+  void testAReleasePassesNewCalls() throws Exception {
+    List<Integer> kinds = Collections.synchronizedList(new ArrayList<>());
+    String relay = liar((asked, m) -> {
+      kinds.add(m.at(0));
+      return m;
+    });
+    long deadline = Agent.deadlineAfter(Duration.ofMinutes(1));
+    Stream stream = new Network(new Profile(profile), List.of(relay)).stream(deadline);
+    Bytes one = Bytes.join(Wire.NO_OPTIONS, Bytes.number(2, 1)), name = Bytes.of("passing").counted(2);
+    Stream.Hold hold = stream.call(Wire.ACQUIRE, Bytes.join(one, Bytes.number(1, 2), name), null, deadline).hold();
+    var reads = new ArrayList<CompletableFuture<Stream.Answer>>();
+    synchronized (stream) { // so no answer makes room meanwhile
+      IntStream.range(0, 3000).forEach(n -> reads.add(stream.submit(Wire.GET, Bytes.join(one, name), null)));
+      stream.release(hold);
+    }
+    for (var read : reads) {
+      expect("a read has failed", false, stream.await(Wire.GET, read, deadline).failed());
+    }
+    stream.close();
+    List<Integer> sent = List.copyOf(kinds);
+    expect("reads ahead of it", 511, Collections.frequency(sent.subList(0, sent.indexOf(Wire.RELEASE)), Wire.GET));
   }
 
   void testOnlyAClientOfThisClusterPassesForAnAgent() throws Exception {

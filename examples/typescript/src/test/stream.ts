@@ -134,3 +134,22 @@ test("the calls of agent.proto can still be made by name", limit, async () => {
   assert.deepEqual(await agent.call("Watch", { grant }), { lost: true });
   await assert.rejects(agent.call("Release", { grant }), { code: "not_found" });
 });
+
+test("a commit passes new calls", limit, async (t) => {
+  const { path, calls } = await relay(t);
+  const relayed = new Agent(path);
+  const grant = await relayed.acquire({ exclusive: ["passing"] });
+  const reads = Array.from({ length: 3000 }, (_, n) => relayed.get([`passed/${n}`]));
+  await grant.commit();
+  assert.equal((await Promise.all(reads)).length, 3000);
+  const ahead = calls.slice(0, calls.indexOf(kinds.Commit)).filter((kind) => kind === kinds.Get);
+  assert.ok(ahead.length <= 512, `${ahead.length} calls were ahead of it`);
+});
+
+test("calls that wait for a lock keep no other back", limit, async () => {
+  const grant = await agent.acquire({ exclusive: ["awaited"] });
+  const reads = Array.from({ length: 3000 }, () => agent.get(["awaited"]));
+  await agent.get(["not awaited"]);
+  await grant.release();
+  await Promise.all(reads);
+});
