@@ -24,20 +24,21 @@ var (
 
 // feeCase is transfers between any two of a million accounts, each with an id and a fee, and what goes on beside them.
 type feeCase struct {
-	name         string
-	shards, home int
-	agent        bool
-	refused      float64 // the share of transfers
-	second       bool    // each also pays a fee in another shard
-	each         time.Duration
-	beside       func(*feeRun) error // is called that often, and need not have returned before the next
-	halfway      func(*feeRun)
+	name    string
+	shards  int
+	below   int // how far the account's shard is from the last
+	agent   bool
+	refused float64 // the share of transfers
+	second  bool    // each also pays a fee in another shard
+	each    time.Duration
+	beside  func(*feeRun) error // is called that often, and need not have returned before the next
+	halfway func(*feeRun)
 }
 
 var feeCases = []feeCase{
 	{name: "one shard", shards: 1},
-	{name: "lower shard", shards: 2},
-	{name: "higher shard", shards: 2, home: 1},
+	{name: "lower shard", shards: 2, below: 1},
+	{name: "last shard", shards: 2},
 	{name: "1000 reads a second", shards: 2, each: time.Millisecond, beside: (*feeRun).read},
 	{name: "1000 debits a second", shards: 2, each: time.Millisecond, beside: (*feeRun).debit},
 	{name: "50 held locks a second", shards: 2, each: 20 * time.Millisecond, beside: (*feeRun).hold},
@@ -48,8 +49,8 @@ var feeCases = []feeCase{
 	{name: "two fee accounts apart", shards: 2, second: true},
 	{name: "a client closed", shards: 2, halfway: func(r *feeRun) { r.clients[0].Close() }},
 	{name: "its leader killed", shards: 2, halfway: func(r *feeRun) { r.cluster.Node("coordinator-0").Kill() }},
-	{name: "four shards", shards: 4, home: 1},
-	{name: "eight shards", shards: 8, home: 3},
+	{name: "four shards", shards: 4},
+	{name: "eight shards", shards: 8},
 }
 
 // BenchmarkFeeAccount is the method of journal/credits-across-shards.md. Give it -benchtime 1x.
@@ -61,7 +62,7 @@ func BenchmarkFeeAccount(b *testing.B) {
 				o.Agents = new(1)
 			}
 			r := &feeRun{bank: newBank(b, o), feeCase: c}
-			r.agents, r.fees, r.otherFees = r.cluster.AgentAddresses(), r.on(c.home, "fees"), r.on(c.home+1, "fees")
+			r.agents, r.fees, r.otherFees = r.cluster.AgentAddresses(), r.on(c.shards-1-c.below, "fees"), r.on(0, "tax")
 			r.run()
 			r.report(b)
 		})
@@ -149,7 +150,7 @@ func (r *feeRun) transfer(ctx context.Context, c *lockledger.Client) bool {
 func (r *feeRun) read() error { return errOf(r.Get(r.ctx, r.fees)) }
 
 func (r *feeRun) debit() error {
-	_, err := r.Apply(r.ctx, lockledger.Add(r.fees, -1), lockledger.Add(r.on(r.home+1, account()), 1))
+	_, err := r.Apply(r.ctx, lockledger.Add(r.fees, -1), lockledger.Add(r.on(0, account()), 1))
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.paid--

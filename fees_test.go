@@ -81,7 +81,6 @@ func (b *bank) payFee(prefix, fees string, i int) *lockledger.Result {
 	return r
 }
 
-// The readers lock in the order of the shards, and the transfers do not.
 func TestReadersOfAllTheBooksDeadlockWithNoTransferToAFeeAccount(t *testing.T) {
 	lengthy.Test(t)
 	withFeeAccount(t, func(b *bank, prefix, fees string) {

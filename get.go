@@ -98,7 +98,7 @@ func (g *Grant) awaitJob(ctx context.Context) error {
 // recall takes back an Apply whose caller has given up, and reports whether the cluster has said in time how it ended.
 // A command would wait as long for its client to close, so it may as well learn that nothing was written.
 func (g *Grant) recall(cause error) bool {
-	if g.request.Job == nil || g.home().session.Stalled() {
+	if g.request.Job == nil && !g.posts() || g.stalled() {
 		return false
 	}
 	g.drop()

@@ -10,19 +10,16 @@ const (
 	current  explore.Promise = "a read has every write that has been decided, and no other"
 	balanced explore.Promise = "the records end with just the saved jobs' changes"
 	ordered  explore.Promise = "the feed can give each record's writes in order"
+	modest   explore.Promise = "a job that waits holds nothing in a higher shard"
 )
 
 // The safeguards.
 const (
-	pinsFirst     explore.Rule = "P2: a post is sent only once every pin is held"
-	barAtRun      explore.Rule = "P3: a post is checked for aborted pins when it runs"
-	onlyIfDone    explore.Rule = "P3: a post decides only if the conditions hold in every shard"
-	staysOpen     explore.Rule = "P3: the home is open until its post runs, and no longer"
-	yields        explore.Rule = "P4: a post that waits is withdrawn once a lent pin is wanted"
-	yieldsAtPins  explore.Rule = "P4: so does a job that waits for a pin in a higher shard"
-	spreads       explore.Rule = "P4: a pin that is wanted makes those ahead of it so"
-	otherHomes    explore.Rule = "P4: only a pin with the same home makes none wanted"
-	withdrawFirst explore.Rule = "P4: the pins are given back only after the post has ended"
+	pinsFirst  explore.Rule = "P2: a post is sent only once every pin is held"
+	barAtRun   explore.Rule = "P3: a post is checked for aborted pins when it runs"
+	onlyIfDone explore.Rule = "P3: a post decides only if the conditions hold in every shard"
+	staysOpen  explore.Rule = "P3: the home is open until its post runs, and no longer"
+	homeLast   explore.Rule = "P1: a job posts only to the highest of its shards"
 )
 
 const (
@@ -30,8 +27,6 @@ const (
 	shards  = 3
 	records = 5
 	most    = 2 // a record's highest value, which stands for 2⁶³ − 1
-	// After losing its place this often, a job locks in the order of the shards.
-	mostYields = 1
 )
 
 // shardOf puts two records in each shard but the last.
@@ -56,8 +51,8 @@ func (c claim) allows(value int8) bool { return value+c.amount >= 0 && value+c.a
 // job has a claim for each record, of which some are none.
 type job struct {
 	claims [records]claim
-	posts  bool
-	home   int // if it posts
+	posts  bool // if it may
+	home   int  // the shard of its busy record
 }
 
 // scene is the jobs. Every record starts at 1.
@@ -88,12 +83,10 @@ const (
 	unsaved // refused, given up, or only a read
 )
 
-// attempt is what starts afresh when a job has yielded.
+// attempt is a job's only one: no step takes its tickets back and draws others, so it keeps its places.
 type attempt struct {
-	tickets   [records]ticket
-	wanted    [shards]bool // its lent pins
-	withdrawn bool         // its post has left the queues
-	barred    bool         // its home has called a pin aborted
+	tickets [records]ticket
+	barred  bool // its home has called a pin aborted
 }
 
 // state has values as differences from first, so that it starts as zero.
@@ -101,7 +94,6 @@ type state struct {
 	stored   [records]int8
 	attempts [maxJobs]attempt
 	outcomes [maxJobs]outcome
-	yielded  [maxJobs]uint8
 
 	// No rule reads these.
 	truth   [records]int8  // as if each job ran whole at its decision

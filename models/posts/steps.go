@@ -1,10 +1,6 @@
 package posts
 
-import (
-	"slices"
-
-	"github.com/lockledger/lockledger/models/explore"
-)
+import "github.com/lockledger/lockledger/models/explore"
 
 type mover struct {
 	*explore.Mover[state]
@@ -24,7 +20,6 @@ func (sc scene) model(em *explore.Mover[state]) {
 			done = false
 			m.ask(j)
 			m.decide(j)
-			m.yield(j)
 			m.orphan(j)
 			continue
 		}
@@ -40,7 +35,15 @@ func (sc scene) model(em *explore.Mover[state]) {
 	}
 }
 
-func (m mover) posts(j int) bool { return m.jobs[j].posts && m.Now.yielded[j] < mostYields }
+// posts is P1. Any other job locks in the order of the shards, and commits in the lowest.
+func (m mover) posts(j int) bool {
+	for r, c := range m.jobs[j].claims {
+		if c.mode != none && shardOf(r) > m.jobs[j].home && m.Keeps(homeLast) {
+			return false
+		}
+	}
+	return m.jobs[j].posts
+}
 
 // home is the shard that decides a job.
 func (m mover) home(j int) int {
@@ -74,7 +77,7 @@ func (m mover) ask(j int) {
 	}
 	for _, shard := range order {
 		switch {
-		case m.Now.attempts[j].withdrawn, m.has(j, waiting, only(shard)) && (m.Keeps(pinsFirst) || !m.posts(j)):
+		case m.has(j, waiting, only(shard)) && (m.Keeps(pinsFirst) || !m.posts(j)):
 			return
 		case m.has(j, unasked, only(shard)):
 			m.Must(func(s *state) { m.draw(s, j, shard) }, "job %d asks in shard %d", j, shard)
@@ -95,34 +98,8 @@ func (m mover) draw(s *state, j, shard int) {
 			}
 		}
 		s.attempts[j].tickets[r] = own
-		if k := justAhead(s, own, r); k >= 0 && (!m.lends(j, shard) || m.home(j) != m.home(k) && m.Keeps(otherHomes)) {
-			m.want(s, k, shard)
-		}
-	}
-}
-
-func (m mover) lends(j, shard int) bool { return m.posts(j) && shard > m.home(j) }
-
-// justAhead returns the job whose ticket is the last before one, or -1.
-func justAhead(s *state, t ticket, r int) int {
-	for k := range maxJobs {
-		if t.ahead == s.attempts[k].tickets[r].ahead|1<<k {
-			return k
-		}
-	}
-	return -1
-}
-
-// want tells a job's pin that it is wanted, if that is lent (P4).
-func (m mover) want(s *state, j, shard int) {
-	if !m.lends(j, shard) || s.attempts[j].wanted[shard] {
-		return
-	}
-	s.attempts[j].wanted[shard] = true
-	for r, t := range s.attempts[j].tickets {
-		if k := justAhead(s, t, r); k >= 0 && shardOf(r) == shard && m.Keeps(spreads) {
-			m.want(s, k, shard)
-		}
+		m.Require(modest, own.ahead == 0 || !m.has(j, held, func(n int) bool { return n > shard }))
+		m.Reach(waited, own.ahead != 0 && m.posts(j) && shard == m.home(j))
 	}
 }
 
@@ -171,49 +148,6 @@ func (m mover) decide(j int) {
 		}
 		m.end(s, j, home)
 	}, "job %d is decided", j)
-}
-
-// yield withdraws a post that waits while a lent pin is wanted, and then gives the pins back (P4).
-// The worker hears of both late, so it may also withdraw one that has been granted and has yet to run.
-func (m mover) yield(j int) {
-	home, a := m.home(j), m.Now.attempts[j]
-	if !m.posts(j) || !m.Keeps(yields) {
-		return
-	}
-	if a.withdrawn {
-		m.Must(func(s *state) {
-			for shard := range shards {
-				m.end(s, j, shard)
-			}
-			s.attempts[j] = attempt{}
-			s.yielded[j]++
-			m.Reach(yielded, true)
-		}, "job %d gives its pins back, and starts again", j)
-	}
-	wanted := slices.Index(a.wanted[:], true)
-	if wanted < 0 {
-		return
-	}
-	if m.has(j, waiting, func(shard int) bool { return shard > wanted }) && m.Keeps(yieldsAtPins) {
-		m.Must(func(s *state) { s.attempts[j].withdrawn = true }, "job %d stops waiting for a pin", j)
-	}
-	if m.has(j, unasked, allBut(-1)) {
-		return
-	}
-	withdraw := func(s *state) {
-		m.end(s, j, home)
-		s.attempts[j].withdrawn = true
-	}
-	if m.has(j, waiting, only(home)) {
-		m.Must(withdraw, "job %d withdraws its post", j)
-	} else {
-		m.May(withdraw, "job %d withdraws its post", j)
-	}
-	for shard := 0; shard < shards && !m.Keeps(withdrawFirst); shard++ {
-		if shard != home {
-			m.May(func(s *state) { m.end(s, j, shard) }, "job %d gives back shard %d", j, shard)
-		}
-	}
 }
 
 // orphan has a pin lose its worker, and its home call it aborted. A job may also be given up whole.
@@ -274,4 +208,4 @@ func (m mover) peek(r int) {
 }
 
 // The events that the searches must reach.
-const refused, yielded = "a post is refused for a condition", "a job yields"
+const refused, waited = "a post is refused for a condition", "a post waits"

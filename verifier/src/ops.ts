@@ -46,7 +46,7 @@ function readLegs(r: Reader, own: number): void {
 
 const [get, apply, hold, reserve, evictClient, revoke, freeze, commitIf, renew] = [14, 15, 16, 17, 18, 19, 20, 21, 22];
 const [revokeListed, narrow, holdOn, applyInTurn, peek, isOpen] = [23, 24, 25, 26, 27, 28];
-const [applyPost, lentPin] = [30, 31]; // 29 opens a home, and has no arguments
+const applyPost = 30; // 29 opens a home, and has no arguments
 const [add, subtract, put, spend] = [1, 2, 3, 5];
 const memoSize = 12;
 
@@ -87,7 +87,7 @@ function readPost(r: Reader, names: Buffer[], own: number): void {
 }
 
 // The verbs whose layouts begin like another's.
-const alike: Record<number, number> = { [holdOn]: hold, [applyInTurn]: apply, [applyPost]: apply, [lentPin]: 7 };
+const alike: Record<number, number> = { [holdOn]: hold, [applyInTurn]: apply, [applyPost]: apply };
 
 function readTurn(r: Reader, names: Buffer[]): void {
   must(r.u64() > 0n && names.filter((name) => name[0] === 0).length === 1, "malformed", "a turn with no line or id");
@@ -122,13 +122,12 @@ function readTerms(r: Reader, verb: number, names: Buffer[]): void {
 function readToFirstClaim(r: Reader): Buffer | undefined {
   while (!r.done) {
     const first = r.u8();
-    const named = within(first % nonceBit, 1, lentPin);
+    const named = within(first % nonceBit, 1, applyPost);
     const verb = alike[named] ?? named;
     const hasDeadline = (first & deadlineBit) !== 0;
     must(!hasDeadline || [apply, 4, 9].includes(verb), "malformed", "a deadline with a verb that takes none");
     r.u64();
     if (first & nonceBit) readNonce(r, verb);
-    if (named === lentPin) r.flag();
     if (verb === 7 || verb === 8 || verb === isOpen) readRef(r);
     if (withClaims.includes(verb)) {
       const names = readNames(r, verb);

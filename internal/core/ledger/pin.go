@@ -18,7 +18,6 @@ import (
 type crossing struct {
 	home     wire.Ref
 	hasHome  bool
-	loan     loan
 	orphan   bool
 	barred   *wire.Ref   // a pin that it cannot commit with; see bars.go
 	aborted  bool        // it cannot commit with any
@@ -89,9 +88,6 @@ func (l *Ledger) pin(s *session, op *wire.Op, hashes []hashed) wire.Answer {
 	if answer == 0 {
 		req := s.requests.Get(op.Number)
 		req.cross = &crossing{home: op.Across.Home, hasHome: true, warned: l.fullFor(s), frozen: l.freeze.state != cluster.Thawed}
-		if op.Lends() {
-			req.cross.loan = lent
-		}
 		l.notePinned(req)
 	}
 	return answer

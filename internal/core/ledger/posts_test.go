@@ -23,10 +23,8 @@ func newPosting(t *testing.T) *posting {
 	p.home.op++
 	p.home.must(p.home.verb(wire.Open), wire.Done)
 	p.opened = p.home.ref()
-	lent := p.high.pin(p.opened)
-	lent.Across.Lent = true
 	p.low.must(p.low.pin(p.opened), 0)
-	p.high.must(lent, 0)
+	p.high.must(p.high.pin(p.opened), 0)
 	return p
 }
 
@@ -92,10 +90,11 @@ func TestAPostThatIsRefusedSavesOnlyItsIDsAndDecidesNothing(t *testing.T) {
 		change func(*wire.Plan)
 		saved  bool
 	}{
-		"a floor at home":        {func(k *wire.Plan) { k.Changes[1].Floor = math.MaxInt64 }, true},
-		"a stop before its last": {func(k *wire.Plan) { k.Post.Stop = 2 }, true},
-		"a stop after its last":  {func(k *wire.Plan) { k.Post.Stop = 3 }, true},
-		"its ids are left":       {func(k *wire.Plan) { k.Post.Stop, k.Post.LeavesIDs = 3, true }, false},
+		"a floor at home":            {func(k *wire.Plan) { k.Changes[1].Floor = math.MaxInt64 }, true},
+		"a stop before its last":     {func(k *wire.Plan) { k.Post.Stop, k.Post.Refused = 2, true }, true},
+		"a stop after its last":      {func(k *wire.Plan) { k.Post.Stop, k.Post.Refused = 3, true }, true},
+		"a stop for no condition":    {func(k *wire.Plan) { k.Post.Stop = 3 }, false},
+		"a floor before such a stop": {func(k *wire.Plan) { k.Changes[1].Floor, k.Post.Stop = math.MaxInt64, 3 }, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := newPosting(t)
@@ -126,30 +125,12 @@ func TestAPostDecidesOnlyAnOpenOfItsOwnSession(t *testing.T) {
 	p.expect("-* - -*")
 }
 
-func TestOnlyALentPinHearsThatItIsWantedAndOnlyOnce(t *testing.T) {
-	p := newPosting(t)
-	for n := range 3 {
-		for _, pin := range []*party{p.low, p.high} {
-			waiter := p.party(int(pin.log.Shard), wire.ShortID(n+2))
-			b := p.append(pin.log, wire.Body{Frames: []wire.Frame{waiter.Frame(waiter.acquire(), waiter.verb(wire.Release))}})
-			if told := len(b.Result.Parts) > 1; told != (n == 0 && pin == p.high) {
-				t.Fatalf("waiter %d in shard %d: the pin is told: %v", n, pin.log.Shard, told)
-			} else if told {
-				wantSteps(t, b, pin.Client, "busy")
-			}
-		}
-	}
-}
-
 func TestEarlierRulesHaveNoPosts(t *testing.T) {
 	s := newShardsUnder(t, 4)
-	home, low, high := s.party(1, 1), s.party(0, 1), s.party(2, 1)
+	home, low := s.party(1, 1), s.party(0, 1)
 	home.op++
 	home.must(home.verb(wire.Open), wire.Nonsense)
 	low.must(low.pin(home.ref()), wire.Nonsense)
-	lent := high.pin(home.ref())
-	lent.Across.Lent = true
-	high.must(lent, wire.Nonsense)
 	home.must(home.acquire(), 0)
 	home.must(home.decide("a", low.ref()), wire.Nonsense)
 }

@@ -204,6 +204,23 @@ func TestAReservationLiftsAPinsWarning(t *testing.T) {
 	s.expect("a1 a1 -")
 }
 
+func TestAPinWithAHigherHomeReservesNoRoomAndOnlyLiftsItsWarning(t *testing.T) {
+	s := newShards(t)
+	home, pin := s.party(1, 1), s.party(0, 1)
+	s.setFull(0, true)
+	home.must(home.acquire(), 0)
+	pin.must(pin.pin(home.ref()), wire.Full)
+	pin.must(pin.reserve(pin.ref(), 1), wire.Full)
+	s.setFull(0, false)
+	pin.must(pin.reserve(pin.ref(), 2), wire.Nonsense)
+	pin.must(pin.reserve(pin.ref(), 1), wire.Done)
+	s.setFull(0, true)
+	home.must(home.decide("a", pin.ref()), 0)
+	pin.must(lt.Commit(1, "a"), 0)
+	home.must(home.verb(wire.Forget), 0)
+	s.expect("a1 a1 -")
+}
+
 func TestAPinGrowsAFullShardOnlyByWhatItHasReserved(t *testing.T) {
 	s, home, one, two := transfer(t)
 	value := strings.Repeat("x", wire.FreeGrowth+100)

@@ -9,14 +9,7 @@ import (
 
 func (x *crossing) code(c *codec.Coder) {
 	x.home.Code(c)
-	pin := x.loan // which shares the byte of hasHome
-	if x.hasHome {
-		pin++
-	}
-	if codec.U8(c, &pin); c.Reading() && pin > 0 {
-		x.hasHome, x.loan = true, pin-1
-		c.Require(x.loan <= wantedBack, "unknown kind of pin")
-	}
+	c.Bool(&x.hasHome)
 	c.Bool(&x.orphan)
 	c.Bool(&x.aborted)
 	codec.U32(c, &x.reserved)

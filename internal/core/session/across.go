@@ -20,8 +20,8 @@ type Leg interface {
 	Numbered()
 	// Waits says that the request is not to be granted at once: it is in a queue, must be sent again, or its answer is overdue.
 	Waits()
-	// Wanted says that the shard wants a lent pin back, if its request has to wait.
-	Wanted()
+	// Posting reports whether the request's post has been handed to its home, and has yet to end.
+	Posting() bool
 	// Recall takes the grant back, unless the caller has been given it. Granted
 	// is then called again once the lease is sure.
 	Recall() bool

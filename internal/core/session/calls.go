@@ -25,7 +25,6 @@ type Rounds struct {
 	ledEnd         bool          // its end has been framed as Leading
 
 	promised time.Duration // see Promised
-	wanted   bool          // see Leg
 }
 
 // Asked is when the request was last submitted. It runs in the session's turn.

@@ -2,7 +2,7 @@ package session
 
 import "github.com/lockledger/lockledger/internal/protocol/wire"
 
-// This file is a session's share of a transfer whose home takes its locks last: an Open, the pins that it has lent, and an Apply with a post.
+// This file is a session's share of a transfer whose home takes its locks last: an Open, and an Apply with a post.
 //
 // An Open has no claim, and answers take the place of its entries. It has one Record all the same, so that it waits, holds and ends like any request.
 
@@ -31,13 +31,9 @@ func (s *Session) stepsOpen(r *Request, answer wire.Answer) bool {
 	return true
 }
 
-// isWantedBy reports whether an answer tells a lent pin that another request waits for it. A try that is busy has no ticket.
-func (r *Request) isWantedBy(answer wire.Answer) bool {
-	return answer == wire.Busy && r.isPin() && r.Rounds != nil && r.Records[0].Ticket != 0
-}
-
-func (r *Request) tellWanted() {
-	if leg, ok := r.leg(); ok && r.Rounds.wanted {
-		leg.Wanted()
-	}
+// awaitsPost reports whether a request is the Open or a pin of a post that is under way. Nobody relies on its lease,
+// since the rules judge the pins when the post runs. So an outage costs that post no place.
+func (r *Request) awaitsPost() bool {
+	leg, ok := r.leg()
+	return ok && leg.Posting()
 }

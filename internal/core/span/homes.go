@@ -1,21 +1,20 @@
 package span
 
 import (
-	"errors"
 	"hash/crc32"
+	"math"
 	"slices"
 	"sync"
 
+	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
-// This file chooses which Applys across shards end with a post, and where. A wrong choice costs only time.
+// This file chooses which Applys across shards end with a post. A wrong choice costs only time.
 
 const (
-	// A post carries all its job's writes, and takes no credit for them. So only a small job has one.
-	mostPostedRecords, mostPostedBytes = 16, 512
-	// After giving way this often, a job locks in the order of the shards, where it keeps its place.
-	mostWaysGiven = 2
+	// A post carries all its job's writes, and neither takes credit nor reserves room for them. So only a small job has one.
+	mostPostedRecords, mostPostedBytes = 16, wire.FreeGrowth
 	// So many names are followed. Their counts halve after as many jobs.
 	followedNames = 1024
 )
@@ -37,13 +36,10 @@ type usage struct {
 
 // Plan is how one Apply goes about its attempts.
 type Plan struct {
-	// Posts says whether the next attempt is for SubmitToPost, with this Home.
-	Posts bool
-	Home  uint16
+	Posts bool // they are for SubmitToPost
 
-	homes     *Homes
-	followed  []followed
-	waysGiven int
+	homes    *Homes
+	followed []followed
 }
 
 type followed struct {
@@ -52,12 +48,14 @@ type followed struct {
 	shard uint16
 }
 
-// Begin chooses the shard of a job's most used busy record as its home, if that stands out. End must follow.
-func (h *Homes) Begin(shardOf func([]byte) uint16, claims []wire.Claim, changes []wire.Change) Plan {
-	p, ids := Plan{homes: h}, wire.IDs(claims)
-	if !small(changes) {
+// Begin has a job post if its most used busy record stands out, and is in the highest of its shards. End must follow.
+func (h *Homes) Begin(shardOf func([]byte) uint16, apply *session.Request) Plan {
+	p, claims := Plan{homes: h}, apply.Op.Claims
+	last, mayPost := MayPost(shardOf, apply)
+	if !mayPost {
 		return p
 	}
+	ids := wire.IDs(claims)
 	p.followed = make([]followed, 0, len(claims)-ids)
 	for _, claim := range claims[ids:] {
 		p.followed = append(p.followed, followed{name: crc32.ChecksumIEEE(claim.Name), shard: shardOf(claim.Name)})
@@ -65,26 +63,51 @@ func (h *Homes) Begin(shardOf func([]byte) uint16, claims []wire.Claim, changes 
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.age()
-	var most uint16
+	var atLast, below uint16
 	for i := range p.followed {
 		f := &p.followed[i]
-		if f.usage = h.use(f.name); f.usage != nil && f.busy && f.count > most {
-			p.Home, most = f.shard, f.count
+		switch f.usage = h.use(f.name); {
+		case f.usage == nil || !f.busy:
+		case f.shard == last:
+			atLast = max(atLast, f.count)
+		default:
+			below = max(below, f.count)
 		}
 	}
-	// A record that is about as busy would be held anyway. And clients would differ on the home, and keep giving way to one another.
-	p.Posts = most > 0 && !slices.ContainsFunc(p.followed, func(f followed) bool {
-		return f.usage != nil && f.busy && f.shard != p.Home && f.count > most/2
-	})
+	// A record that is about as busy would set the pace anyway, and a pin is held a round longer than a home's lock.
+	p.Posts = atLast > 0 && below <= atLast/2
 	return p
 }
 
-func small(changes []wire.Change) bool {
-	bytes := 0
+// MayPost returns the highest shard of an Apply across shards. It reports whether a post there could end the job whatever its
+// records hold, since one that had to start again would lose its places.
+func MayPost(shardOf func([]byte) uint16, apply *session.Request) (last uint16, _ bool) {
+	claims, changes := apply.Op.Claims, apply.Job.Plan.Changes
+	ids, bytes := wire.IDs(claims), 0
 	for i := range changes {
 		bytes += len(changes[i].Value)
 	}
-	return len(changes) <= mostPostedRecords && bytes < mostPostedBytes
+	if len(changes) > mostPostedRecords || bytes > mostPostedBytes {
+		return 0, false
+	}
+	// A worker behind an agent believes a job that leaves a record unwritten only if all its locks were held at once.
+	if apply.Trail != nil && slices.ContainsFunc(changes, func(k wire.Change) bool {
+		return k.Action == wire.Delete || ids > 0 && k.Action != wire.Spend && (k.IfExists || k.IfVersion || k.Floor != math.MinInt64)
+	}) {
+		return 0, false
+	}
+	var idsAtLast int
+	for i, claim := range claims {
+		shard := shardOf(claim.Name)
+		if shard > last {
+			last, idsAtLast = shard, 0
+		}
+		if i < ids && shard == last {
+			idsAtLast++
+		}
+	}
+	// Nor can a post save a refusal in its own shard and in a pin's together.
+	return last, idsAtLast == 0 || idsAtLast == ids
 }
 
 func (h *Homes) age() {
@@ -109,22 +132,6 @@ func (h *Homes) use(name uint32) *usage {
 	}
 	u.count, u.open, u.busy = u.count+1, u.open+1, u.busy || u.open > 0
 	return u
-}
-
-// Again takes the error of an attempt, and reports whether that only asks for another.
-func (p *Plan) Again(err error) bool {
-	switch {
-	case !p.Posts:
-		return false
-	case errors.Is(err, ErrGaveWay):
-		p.waysGiven++
-		p.Posts = p.waysGiven < mostWaysGiven
-		return true
-	case errors.Is(err, ErrCannotPost):
-		p.Posts = false
-		return true
-	}
-	return false
 }
 
 // End is given all the job's attempts.

@@ -32,9 +32,6 @@ func (r *Request) ask(n int, verb wire.Verb) bool {
 	if l.request.Op.Verb = r.verb(n, verb); n > 0 {
 		l.request.Op.Rest, l.rounds.Began = r.homed, r.began
 	}
-	if r.lends(l) {
-		l.request.Op.Rest = r.lent
-	}
 	if !l.do(l.submit) {
 		r.release(session.ErrClosed)
 		return false
@@ -55,9 +52,6 @@ func (r *Request) nameHome(home wire.Ref) {
 	r.began = r.legs[0].rounds.Asked()
 	if r.home.Home = home; r.pins {
 		r.homed = &wire.Op{Across: &wire.Across{Home: home}}
-	}
-	if r.post != nil {
-		r.lent = &wire.Op{Across: &wire.Across{Home: home, Lent: true}}
 	}
 }
 
@@ -90,7 +84,6 @@ func (l *leg) Waits() {
 	defer r.mu.Unlock()
 	if l.waits, l.waited = true, true; r.phase == acquiring && !l.givenBack {
 		r.giveBack(l.n + 1)
-		r.giveWay()
 	}
 }
 
@@ -153,7 +146,6 @@ func (r *Request) advance(now time.Duration) {
 		if !r.legs[r.reached].asked {
 			r.ask(r.reached, r.asks)
 		}
-		r.giveWay()
 	case !r.all(func(l *leg) bool { return l.held }):
 	case now >= r.TrustedUntil():
 		// The values may not all be of one moment.

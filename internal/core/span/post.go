@@ -2,8 +2,6 @@ package span
 
 import (
 	"errors"
-	"fmt"
-	"slices"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core/session"
@@ -11,18 +9,10 @@ import (
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
-// This file runs an Apply that names a busy record. That record's shard is the home, whatever its number, and at first it opens without a ticket.
+// This file runs an Apply whose highest shard has a busy record. That shard is the home, and at first it opens without a ticket.
 // Once the pins are held, one operation there takes the home's locks, makes its changes and decides the transfer. So the busy record is held for no time.
 //
-// That post may have to wait while it holds pins in higher shards, which could deadlock. So those pins are only lent:
-// if a request of another kind wants one while the job waits, the attempt gives way. The rules are those of models/posts.
-
-var (
-	// ErrGaveWay ends an attempt that has written nothing, and may be made again.
-	ErrGaveWay = fmt.Errorf("%w: the transfer has given way to another request", session.ErrLost)
-	// ErrCannotPost ends one that must be made in the order of the shards.
-	ErrCannotPost = errors.New("lockledger: the transfer needs all its locks before it can commit")
-)
+// The locks are taken in the order of the shards, so the job keeps its places like any other. The rules are those of models/posts.
 
 // post is the home's Apply, and its watcher.
 type post struct {
@@ -35,11 +25,12 @@ type post struct {
 
 	waits     bool // it has not run at once
 	withdrawn bool
+	full      error // a pin's shard has no room for its writes
 }
 
-// SubmitToPost takes a request's locks, which are exclusive, but for those in the home's shard. Once it is granted, only Post or Release may follow.
-func SubmitToPost(sessions Sessions, shardOf func([]byte) uint16, whole *session.Request, home uint16) *Request {
-	r := split(sessions, shardOf, whole, &home)
+// SubmitToPost takes the locks of a job that MayPost, but for those in its highest shard. Once it is granted, only Post or Release may follow.
+func SubmitToPost(sessions Sessions, shardOf func([]byte) uint16, whole *session.Request) *Request {
+	r := split(sessions, shardOf, whole, true)
 	open, p := &r.legs[0].request, &post{whole: r, rounds: session.Rounds{Opening: wire.Following, Closing: wire.Following}}
 	p.request = *open
 	p.request.Op.Verb, p.request.Job, p.request.Watcher, p.request.Rounds = wire.Apply, &p.share, p, &p.rounds
@@ -56,27 +47,20 @@ func (r *Request) Post(j *session.Job, deadline time.Duration) {
 	if r.phase != held {
 		return
 	}
-	p, home := r.post, r.legs[0]
-	if p.job, r.deadline = j, deadline; r.lost {
+	if r.post.job, r.deadline = j, deadline; r.lost {
 		r.release(session.ErrLost)
 		return
-	} else if !p.plan() {
-		r.release(ErrCannotPost)
-		return
 	}
-	r.listPins()
-	p.tail.Home, p.tail.Legs, p.request.Deadline, p.rounds.Began = home.ref, r.home.Legs, deadline, r.began
-	r.phase, r.pledged = posting, true
-	if !home.do(func() {
-		r.citePins()
-		home.session().Submit(&p.request)
-	}) {
-		r.release(session.ErrClosed)
-	}
+	r.post.plan()
+	r.phase = reserving
+	r.reserveFrom(1)
 }
 
-// plan works out the pins' writes, and leaves the rest of the job to the home. It reports whether the home can then finish it.
-func (p *post) plan() bool {
+// isToPost reports whether the request has a post that is yet to be sent.
+func (r *Request) isToPost() bool { return r.post != nil && r.post.tail.Legs == nil }
+
+// plan works out the pins' writes, and leaves the rest of the job to the home.
+func (p *post) plan() {
 	r, all := p.whole, &p.job.Plan
 	pinned, claims := wire.Plan{Memo: all.Memo}, make([]int, 0, len(r.places))
 	p.share.Plan = wire.Plan{Memo: all.Memo, Post: &p.tail}
@@ -87,22 +71,34 @@ func (p *post) plan() bool {
 			pinned.Changes, claims = append(pinned.Changes, all.Changes[i]), append(claims, i)
 		}
 	}
-	// A worker behind an agent believes a job that leaves a record unwritten only if all its locks were held at once.
-	if r.trail != nil && slices.ContainsFunc(all.Changes, func(k wire.Change) bool { return k.Action == wire.Delete }) {
-		return false
-	}
-	// Nor can a post save a refusal in its own shard and in a pin's together.
-	p.tail.LeavesIDs = r.ids != nil && (r.trail != nil || p.share.Plan.Changes[0].Action == wire.Spend && pinned.Changes[0].Action == wire.Spend)
 	var result job.Result
 	if result.Run(&pinned, func(n int) job.State { return r.Record(claims[n]).State() }); result.Verdict != job.Done {
-		p.tail.Stop = uint16(claims[result.Claim] - result.Claim + 1)
-		return result.Verdict.Refused() && !p.tail.LeavesIDs
+		p.tail.Stop, p.tail.Refused = uint16(claims[result.Claim]-result.Claim+1), result.Verdict.Refused()
+		return
 	}
 	for i := range result.Writes {
 		result.Writes[i].Claim = uint16(claims[result.Writes[i].Claim])
 	}
 	r.share(result.Writes)
-	return !slices.ContainsFunc(r.legs[1:], func(l *leg) bool { return l.request.ToReserve(l.writes) > 0 })
+}
+
+func (p *post) send() {
+	r, home := p.whole, p.whole.legs[0]
+	r.listPins()
+	p.tail.Home, p.tail.Legs, p.request.Deadline, p.rounds.Began = home.ref, r.home.Legs, r.deadline, r.began
+	r.phase, r.pledged = posting, true
+	if !home.do(func() {
+		r.citePins()
+		home.session().Submit(&p.request)
+	}) {
+		r.release(session.ErrClosed)
+	}
+}
+
+// sendInVain posts a job that a full shard will not take, since a condition that fails at home comes first.
+func (p *post) sendInVain(full error) {
+	p.full, p.tail.Stop = full, uint16(len(p.share.Plan.Changes)+1)
+	p.send()
 }
 
 // Ended implements session.Watcher.
@@ -120,7 +116,7 @@ func (p *post) Ended(err error) {
 		home.end(func() { home.session().Release(&home.request) })
 		r.decided(err)
 	case p.withdrawn && !r.call.left && errors.Is(err, session.ErrClosed):
-		r.decided(ErrGaveWay)
+		r.decided(session.ErrLost)
 	default:
 		r.decided(err)
 	}
@@ -129,7 +125,7 @@ func (p *post) Ended(err error) {
 // ran follows a post that has passed its records. Unless its plan was done, it has decided nothing.
 func (p *post) ran() {
 	r, j := p.whole, p.job
-	if j.Run(&j.Plan, func(i int) job.State { return r.Record(i).State() }); j.Verdict == job.Done {
+	if j.Run(&j.Plan, func(i int) job.State { return r.Record(i).State() }); j.Verdict == job.Done && p.full == nil {
 		r.decided(nil)
 		return
 	}
@@ -138,8 +134,8 @@ func (p *post) ran() {
 		l.writes = nil
 	}
 	switch {
-	case len(j.Writes) > 0 && p.tail.LeavesIDs:
-		r.undecided(ErrCannotPost)
+	case j.Verdict == job.Done:
+		r.undecided(p.full)
 	case len(j.Writes) == 0 || r.places[j.Writes[0].Claim].leg == 0: // the post has saved the refusal, if there is one to save
 		r.answered = true
 		r.undecided(nil)
@@ -163,40 +159,23 @@ func (p *post) Waits() {
 	p.whole.mu.Lock()
 	defer p.whole.mu.Unlock()
 	p.waits = true
-	p.whole.giveWay()
 }
 
-// Wanted implements session.Leg.
-func (l *leg) Wanted() {
-	r := l.whole
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	l.wanted = true
-	r.giveWay()
+// Posting implements session.Leg.
+func (l *leg) Posting() bool {
+	l.whole.mu.Lock()
+	defer l.whole.mu.Unlock()
+	return l.whole.phase == posting
 }
-
-// giveWay ends an attempt that waits in one shard while its pin in another is wanted, since that could be a deadlock.
-func (r *Request) giveWay() {
-	switch n := slices.IndexFunc(r.legs, func(l *leg) bool { return l.wanted && r.lends(l) }); {
-	case n < 0:
-	case r.post.waits:
-		r.post.withdraw()
-	case r.phase == acquiring && n < r.reached && r.reached < len(r.legs) && r.legs[r.reached].waits:
-		r.release(ErrGaveWay)
-	}
-}
-
-// lends reports whether a leg is held out of the order of the shards.
-func (r *Request) lends(l *leg) bool { return r.post != nil && l.shard > r.legs[0].shard }
 
 // The rules end a post, so it has no grant to hear of or to take back.
 
 func (*post) Granted()                      {}
 func (*post) Lost()                         {}
 func (*post) Numbered()                     {}
-func (*post) Wanted()                       {}
 func (*post) Failed()                       {}
 func (*post) Recall() bool                  { return false }
+func (*post) Posting() bool                 { return false }
 func (*post) Broken() bool                  { return false }
 func (*post) Postponed(bool) bool           { return false }
 func (*post) Pledged() ([]wire.Write, bool) { return nil, false }

@@ -61,7 +61,6 @@ type Request struct {
 	deadline  time.Duration // of the Commit or Release
 	home      wire.Across
 	homed     *wire.Op      // what a pin says of its home
-	lent      *wire.Op      // likewise, if it is lent
 	reached   int           // all legs below this one have been granted
 	inOrder   bool          // no more legs are to be tried
 	over      chan struct{} // see Over
@@ -94,7 +93,6 @@ type leg struct {
 	saved             bool // it has ended as the worker asked
 	waits             bool // see session.Leg
 	waited            bool // it, or a try before it, was not granted at once
-	wanted            bool // see session.Leg
 }
 
 type place struct{ shard, leg, claim uint16 }
@@ -103,7 +101,7 @@ type place struct{ shard, leg, claim uint16 }
 // is granted once that one has been read. With a Trail it holds that one too, since only commits prove how long each was held. The watcher is called as a session's is,
 // one call at a time but in any session's turn, and must not call the request.
 func Submit(sessions Sessions, file *cluster.File, whole *session.Request) *Request {
-	return split(sessions, file.ShardOf, whole, nil).start()
+	return split(sessions, file.ShardOf, whole, false).start()
 }
 
 func (r *Request) start() *Request {
@@ -113,8 +111,8 @@ func (r *Request) start() *Request {
 	return r
 }
 
-// split makes the legs. Without a home, that is the lowest shard.
-func split(sessions Sessions, shardOf func([]byte) uint16, whole *session.Request, home *uint16) *Request {
+// split makes the legs. The home is the lowest shard, or the highest if it is to post.
+func split(sessions Sessions, shardOf func([]byte) uint16, whole *session.Request, posts bool) *Request {
 	op := &whole.Op
 	r := &Request{sessions: sessions, watcher: whole.Watcher, trail: whole.Trail, places: make([]place, len(op.Claims))}
 	r.asks, r.applies, r.askBy, r.runBy, r.ids = op.Verb, op.Applies, whole.Deadline, whole.RunBy, whole.IDs
@@ -125,9 +123,9 @@ func split(sessions Sessions, shardOf func([]byte) uint16, whole *session.Reques
 		r.pins = r.pins || claim.Mode == lock.Exclusive
 	}
 	slices.Sort(shards)
-	if shards = slices.Compact(shards); home != nil {
-		n := slices.Index(shards, *home)
-		shards = slices.Insert(slices.Delete(shards, n, n+1), 0, *home)
+	if shards = slices.Compact(shards); posts {
+		last := shards[len(shards)-1]
+		shards = slices.Insert(shards[:len(shards)-1], 0, last)
 	}
 	legs := make([]leg, len(shards))
 	r.legs = make([]*leg, len(shards))
@@ -361,7 +359,7 @@ func (r *Request) prepare(writes []wire.Write) {
 	r.reserveFrom(1)
 }
 
-// reserveFrom has each pin from the nth on reserve what its writes need, one after another, and then decides.
+// reserveFrom has each pin from the nth on reserve what its writes need, one after another, and then decides or posts.
 func (r *Request) reserveFrom(n int) {
 	for ; n < len(r.legs); n++ {
 		l := r.legs[n]
@@ -375,7 +373,11 @@ func (r *Request) reserveFrom(n int) {
 			return
 		}
 	}
-	r.decide()
+	if r.isToPost() {
+		r.post.send()
+	} else {
+		r.decide()
+	}
 }
 
 // reservation is the watcher of a leg's Reserve.
@@ -397,6 +399,8 @@ func (v reservation) Ended(err error) {
 	case errors.Is(err, session.ErrFull) && r.ids != nil && r.ids.Outside:
 		r.fail()
 		r.decide()
+	case errors.Is(err, session.ErrFull) && r.isToPost():
+		r.post.sendInVain(err)
 	case err != nil:
 		r.release(err)
 	default:

@@ -12,17 +12,21 @@ import (
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
-// PostSeeds can be added to the first seed of a run across shards. Some of its workers then make Applys across shards, each with any of its shards as its home.
+// PostSeeds can be added to the first seed of a run across shards. Some of its workers then make Applys across shards that end with a post.
 const PostSeeds = AcrossSeeds
 
 func (r *run) posts() bool { return r.Seed >= AcrossSeeds+PostSeeds }
 
 // Post is one attempt at an Apply across shards, whose home takes its locks last. It is granted once its pins are, and then posts unless Changed is replaced.
-func (c *Client) Post(home uint16, changes ...Change) *Call {
-	call := &Call{Request: c.newApply(changes), client: c, shard: home}
+func (c *Client) Post(changes ...Change) *Call {
+	call := &Call{Request: c.newApply(changes), client: c}
 	r := &call.Request
+	home, ok := span.MayPost(c.w.File.ShardOf, r)
+	if call.shard = home; !ok {
+		panic("sim: a job that cannot post")
+	}
 	if r.Op.Verb, r.Op.Applies, r.Watcher = wire.Open, true, (watcher{call}); c.Up() {
-		call.span = span.SubmitToPost(sessions{c}, c.w.File.ShardOf, r, home)
+		call.span = span.SubmitToPost(sessions{c}, c.w.File.ShardOf, r)
 	}
 	call.Changed = func() {
 		if call.Ended {
@@ -59,7 +63,7 @@ func (r *run) post(c *Client, locks []history.Lock, id uint64, then func()) {
 	if id != 0 {
 		changes = append(changes, Once(fmt.Sprint(id, "/any")))
 	}
-	j := r.enter(c.Post(shardOf(pick(r, locks...)), append(changes, addsOf(locks)...)...), locks, then)
+	j := r.enter(c.Post(append(changes, addsOf(locks)...)...), locks, then)
 	j.OneRound, j.Ending, j.Once, j.End = true, r.now, id, history.CommitUnknown // if the client dies
 	if r.oneIn(8) {
 		r.later(j, r.between(time.Millisecond/4, time.Second), func() { j.left = true; j.release() })
@@ -69,10 +73,7 @@ func (r *run) post(c *Client, locks []history.Lock, id uint64, then func()) {
 			r.later(j, r.between(time.Microsecond, 10*time.Millisecond), func() { j.posted = !j.left; j.Post() })
 			return
 		}
-		if errors.Is(j.Err, span.ErrGaveWay) {
-			r.counts["posts that gave way"]++
-		}
-		if !j.posted && j.Err == nil || j.left && errors.Is(j.Err, session.ErrClosed) || errors.Is(j.Err, span.ErrCannotPost) && r.fills {
+		if !j.posted && j.Err == nil || j.left && errors.Is(j.Err, session.ErrClosed) {
 			j.End = history.CommitFailed
 			r.leave(j)
 			return

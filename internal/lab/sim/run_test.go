@@ -96,7 +96,7 @@ func TestRandomRuns(t *testing.T) {
 		reached(20, "early commits", "stale commits")
 	}
 	if *first >= sim.AcrossSeeds+sim.PostSeeds {
-		reached(100, "post: committed", "post: commit unknown", "post: commit failed", "posts that gave way")
+		reached(100, "post: committed", "post: commit unknown", "post: commit failed")
 	}
 	if *first%sim.BusySeeds >= sim.TightSeeds {
 		reached(20, "sessions refused", "sessions dropped or forgotten")

@@ -8,6 +8,9 @@ import (
 	"slices"
 )
 
+// LastShardTag is an ordinary tag, whose hash happens to choose the last of any number of shards up to 22.
+const LastShardTag = "{last-8452112}"
+
 // ShardOf returns the shard that keeps the named record. Only the text inside
 // a name's first {braces}, if there is any, decides.
 func (f *File) ShardOf(name []byte) uint16 {

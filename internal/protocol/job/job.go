@@ -55,6 +55,7 @@ const (
 	NotANumber
 	Overflow
 	Elsewhere // a post's condition has failed in another shard
+	Stopped   // a post cannot be done there for another reason
 )
 
 // Refused reports whether a condition has failed. The job's Once ids remember that.
@@ -84,12 +85,9 @@ func (r *Result) Run(p *wire.Plan, state func(claim int) State) {
 			break
 		}
 	}
-	if p.Post != nil {
-		if p.Post.Stop != 0 && r.Verdict == Done {
-			r.Verdict, r.Writes = Elsewhere, r.Writes[:0]
-		}
-		if p.Post.LeavesIDs {
-			return
+	if p.Post != nil && p.Post.Stop != 0 && r.Verdict == Done {
+		if r.Verdict, r.Writes = Stopped, r.Writes[:0]; p.Post.Refused {
+			r.Verdict = Elsewhere
 		}
 	}
 	for i := 0; r.Verdict.Refused() && i < len(changes) && changes[i].Action == wire.Spend; i++ {

@@ -232,9 +232,7 @@ func frames() []piece {
 		badBatch("an altered frame with an apply in turn that has two ids", forged(inTurn(2)), evidence.ForgedFrame, ""),
 		badBatch("an altered frame with a peek before its request", forged(wire.Op{Verb: wire.Peek, Nonce: wire.Nonce{1}, Name: []byte("other")},
 			wire.Op{Verb: wire.IsOpen, Nonce: wire.Nonce{1}, Across: new(wire.Across)}, acquire(record)), evidence.ForgedFrame, record),
-		badBatch("an altered frame with a lent pin after an open", forged(wire.Op{Verb: wire.Open, Number: 1}, with(acquire(record), func(op *wire.Op) {
-			op.Verb, op.Across = wire.TryPin, &wire.Across{Lent: true}
-		})), evidence.ForgedFrame, record),
+		badBatch("an altered frame with an open before its request", forged(wire.Op{Verb: wire.Open, Number: 1}, acquire(record)), evidence.ForgedFrame, record),
 		badBatch("an altered frame with a post", forged(post(2)), evidence.ForgedFrame, wire.OncePrefix+"id"),
 		badBatch("an altered frame with a post that stops before its id", forged(post(1)), evidence.ForgedFrame, ""),
 		badBatch("an altered frame with too many successors", forged(with(revocation, func(op *wire.Op) { op.Successors = make([]sig.PublicKey, 256) }), acquire(record)), evidence.ForgedFrame, ""),

@@ -34,7 +34,6 @@ func (r Ref) Compare(o Ref) int {
 // Across is what an operation says about other shards.
 type Across struct {
 	Home  Ref    // Pin, TryPin
-	Lent  bool   // likewise; see Op.Lends
 	Legs  Legs   // Decide
 	Pin   Ref    // Reserve
 	Bytes uint32 // Reserve

@@ -6,28 +6,23 @@ import "github.com/lockledger/lockledger/internal/base/codec"
 // If the plan is done, its run also commits the legs, as a Decide would. The rules are those of models/posts.
 type Post struct {
 	Home Ref // the Open that the pins name, which must be of the same session
-	// Stop, unless it is zero, says that a condition has failed in another shard. One less is how many of the changes come before that.
+	// Stop, unless it is zero, says that the job cannot be done in another shard. One less is how many of the changes come before that.
 	Stop uint16
-	// LeavesIDs keeps a refusal from being saved in the home's Once ids, since the worker will make another attempt for that.
-	LeavesIDs bool
-	Legs      Legs
+	// Refused says that this is for a condition, which the home's Once ids are to remember.
+	Refused bool
+	Legs    Legs
 }
 
 // Code implements codec.Format.
 func (p *Post) Code(c *codec.Coder) {
 	p.Home.Code(c)
 	codec.U16(c, &p.Stop)
-	c.Bool(&p.LeavesIDs)
+	c.Bool(&p.Refused)
 	p.Legs.Code(c)
 }
 
 // Posts reports whether the operation is an Apply with a Post.
 func (op *Op) Posts() bool { return op.Verb == Apply && op.Plan != nil && op.Plan.Post != nil }
-
-// Lends reports whether the operation is a pin whose worker is to be told when another request waits for it.
-func (op *Op) Lends() bool {
-	return (op.Verb == Pin || op.Verb == TryPin) && op.Across != nil && op.Across.Lent
-}
 
 func (op *Op) codePost(c *codec.Coder) {
 	p := op.Plan
@@ -42,19 +37,4 @@ func (op *Op) codePost(c *codec.Coder) {
 	c.Require(total <= MaxRequest, "values too large")
 	stop := int(p.Post.Stop)
 	c.Require(stop == 0 || stop > IDs(op.Claims) && stop <= len(p.Changes)+1, "a stop before an id, or beyond the plan")
-}
-
-// codePin is given the verb that the operation's first byte has.
-func (op *Op) codePin(c *codec.Coder, form Verb) {
-	if op.across(); c.Reading() {
-		op.Across.Lent = form == lentPin
-	}
-	if form == lentPin {
-		tries := op.Verb == TryPin
-		if c.Bool(&tries); tries && c.Reading() {
-			op.Verb = TryPin
-		}
-	}
-	op.Across.Home.Code(c)
-	op.codeClaims(c, MaxRecords, 0)
 }

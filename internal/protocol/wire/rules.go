@@ -183,6 +183,6 @@ const (
 	ServiceInMilliseconds Feature = 5
 	// Peeks adds the verbs Peek and IsOpen.
 	Peeks Feature = 5
-	// Posts adds Open, an Apply's Post and lent pins, and lets any other shard be a pin's home. Before it, only a lower one could.
+	// Posts adds Open and an Apply's Post, and lets any other shard be a pin's home. Before it, only a lower one could.
 	Posts Feature = 5
 )

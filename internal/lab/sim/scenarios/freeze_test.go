@@ -102,15 +102,10 @@ func waitersGoOn(t *testing.T, state cluster.State) {
 }
 
 func TestATransferThatWaitsForAPinPostsInAFreeze(t *testing.T) {
-	t.Run("its home is lower", func(t *testing.T) { postsInAFreeze(t, 0) })
-	t.Run("its home is higher", func(t *testing.T) { postsInAFreeze(t, 1) })
-}
-
-func postsInAFreeze(t *testing.T, home uint16) {
 	w := newWorld(t, sim.Config{Shards: 2})
 	worker, operator, names := w.AddClient(cluster.Worker, time.Minute), w.AddClient(cluster.Operator, 0), w.File.Probes()
 	post := func() *sim.Call {
-		call := worker.Post(home, sim.Add(min(names[0], names[1]), 1, 0), sim.Add(max(names[0], names[1]), 1, 0))
+		call := worker.Post(sim.Add(min(names[0], names[1]), 1, 0), sim.Add(max(names[0], names[1]), 1, 0))
 		w.Run(time.Second)
 		return call
 	}
@@ -123,7 +118,7 @@ func postsInAFreeze(t *testing.T, home uint16) {
 			}
 		}
 	}
-	holder := w.AddClient(cluster.Worker, time.Minute).Acquire(sim.Exclusive(names[1-home]))
+	holder := w.AddClient(cluster.Worker, time.Minute).Acquire(sim.Exclusive(names[0]))
 	holder.AwaitGrant(soon)
 	waiter := post()
 	freeze(session.ErrBusy)
