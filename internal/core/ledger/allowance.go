@@ -243,8 +243,8 @@ type debt struct {
 
 func debtOf(legs wire.Legs, i int) debt { return debt{legs[i].Pin.Shard, perLeg + legs[i:i+1].Size()} }
 
-func (s *session) owe(m remembered, sign int) {
-	for _, d := range m.owed {
+func (s *session) owe(owed []owedLeg, sign int) {
+	for _, d := range owed {
 		s.quota.debts[d.shard] += sign * d.bytes
 		(*s.quota.allDebts)[d.shard] += sign * d.bytes
 		s.take(d.shard, sign*d.bytes)

@@ -26,7 +26,8 @@ const (
 
 // waitingJob is the rest of a request that is a job.
 type waitingJob struct {
-	apply []byte // an encoded wire.Plan, any deadline, and after that any post, so that it keeps no batch alive; empty for a Get
+	apply []byte    // an encoded wire.Plan, any deadline, and after that any post, so that it keeps no batch alive; empty for a Get
+	owed  []owedLeg // the room that its post has taken ahead
 }
 
 // read decodes an Apply.
@@ -99,6 +100,11 @@ func (l *Ledger) startJob(s *session, op *wire.Op, hashes []hashed) wire.Answer 
 		return l.pass(s, op, hashes)
 	}
 	waiting := new(waitingJob)
+	if op.Posts() {
+		if refusal := l.takeRoomAhead(s, op.Plan.Post, waiting); refusal != 0 {
+			return refusal
+		}
+	}
 	if op.Verb == wire.Apply {
 		plan := *op.Plan
 		// Its ids cannot lapse while it has their tickets, so it waits by a window of its own, however old its cite.
@@ -216,9 +222,10 @@ func (l *Ledger) pass(s *session, op *wire.Op, hashes []hashed) wire.Answer {
 			return refusal
 		} else if writes = l.result.Writes; l.fullFor(s) && job.Grows(writes, state) {
 			return wire.Full
-		} else if refusal := l.post(s, op.Plan); refusal != 0 {
-			return refusal
+		} else if l.decides(op.Plan) && !l.takesRoomFor(l.homeFor(s, op.Plan.Post), op.Plan.Post.Legs) {
+			return wire.Overloaded
 		}
+		l.post(s, op.Plan)
 	}
 	l.reserveSteps(s, len(op.Claims), len(writes))
 	for i, wanted := range op.Claims {
@@ -285,13 +292,12 @@ func (l *Ledger) runJob(req *request) {
 		refusal := l.runPlan(req.session, &w.plan, func(i int) job.State { return l.stateOf(l.record(&req.claims[i])) })
 		if refusal == 0 && l.overfills(req, l.result.Writes) {
 			refusal = wire.Full
-		} else if refusal == 0 {
-			refusal = l.post(req.session, &w.plan)
 		}
 		if refusal != 0 {
 			l.answer(req.session, req.op, refusal)
 			l.close(req, released, nil)
 		} else {
+			l.post(req.session, &w.plan)
 			l.close(req, committed, l.result.Writes)
 		}
 	}
@@ -308,6 +314,12 @@ func (it *item) codeJob(c *codec.Coder, req *request) {
 			c.Require(ok && len(decoded.Changes) == len(req.claims), "bad job")
 			j.apply = append([]byte{}, j.apply...)
 			req.session.legs += len(j.apply)
+			if p := decoded.Post; p != nil {
+				if c.Require(it.l.mayBeLegs(p.Legs), "bad legs"); c.Err() == nil {
+					j.owed = owedFor(p.Legs)
+					req.session.owe(j.owed, 1)
+				}
+			}
 		}
 	})
 }

@@ -40,12 +40,15 @@ type owedLeg struct {
 }
 
 func newRemembered(at int64, legs wire.Legs) remembered {
-	m := remembered{at: at, owed: make([]owedLeg, len(legs))}
+	return remembered{at: at, legs: codec.Append(make([]byte, 0, legs.Size()), &legs), owed: owedFor(legs)}
+}
+
+func owedFor(legs wire.Legs) []owedLeg {
+	owed := make([]owedLeg, len(legs))
 	for i := range legs {
-		m.owed[i].debt = debtOf(legs, i)
+		owed[i].debt = debtOf(legs, i)
 	}
-	m.legs = codec.Append(make([]byte, 0, legs.Size()), &legs)
-	return m
+	return owed
 }
 
 func (m remembered) decode() (legs wire.Legs) {
@@ -176,8 +179,8 @@ func (l *Ledger) remember(s *session, op uint64, was, now remembered) {
 const smallMap = 32
 
 func (s *session) keep(op uint64, was, m remembered) {
-	s.owe(was, -1)
-	s.owe(m, 1)
+	s.owe(was.owed, -1)
+	s.owe(m.owed, 1)
 	switch {
 	case m.legs == nil:
 		delete(s.remembered, op)

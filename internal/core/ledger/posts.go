@@ -56,13 +56,21 @@ func (l *Ledger) continues(s *session, op *wire.Op) bool {
 	return op.Posts() && l.homeFor(s, op.Plan.Post) != nil
 }
 
-// runPlan leaves what an Apply writes in l.result, unless it returns a refusal. A post runs only while all its pins are held.
+// postRefusal lets a post go on only while all its pins are held.
+func (l *Ledger) postRefusal(s *session, p *wire.Post) wire.Answer {
+	if home := l.homeFor(s, p); !l.mayBeLegs(p.Legs) {
+		return wire.Nonsense
+	} else if home == nil || home.barredFrom(p.Legs) {
+		return wire.Orphaned
+	}
+	return 0
+}
+
+// runPlan leaves what an Apply writes in l.result, unless it returns a refusal.
 func (l *Ledger) runPlan(s *session, plan *wire.Plan, state func(int) job.State) wire.Answer {
-	if p := plan.Post; p != nil {
-		if home := l.homeFor(s, p); !l.mayBeLegs(p.Legs) {
-			return wire.Nonsense
-		} else if home == nil || home.barredFrom(p.Legs) {
-			return wire.Orphaned
+	if plan.Post != nil {
+		if refusal := l.postRefusal(s, plan.Post); refusal != 0 {
+			return refusal
 		}
 	}
 	if l.result.Run(plan, state); l.writesTooMuch() {
@@ -71,17 +79,36 @@ func (l *Ledger) runPlan(s *session, plan *wire.Plan, state func(int) job.State)
 	return 0
 }
 
-// post decides the transfer of a plan that has run and is done. The caller must then make its writes, unless this returns a refusal.
-// Any other plan leaves its home open, for the worker to end.
-func (l *Ledger) post(s *session, plan *wire.Plan) wire.Answer {
-	if plan.Post == nil || l.result.Verdict != job.Done {
-		return 0
+// decides reports whether a plan that has just run decides a transfer. Any other post leaves its home open, for the worker to end.
+func (l *Ledger) decides(plan *wire.Plan) bool {
+	return plan.Post != nil && l.result.Verdict == job.Done
+}
+
+// post decides that transfer, if there is one. The caller must then make the plan's writes.
+func (l *Ledger) post(s *session, plan *wire.Plan) {
+	if l.decides(plan) {
+		home := l.homeFor(s, plan.Post)
+		l.close(home, committed, nil)
+		l.rememberLegs(home, plan.Post.Legs, l.result.Writes)
 	}
-	home, legs := l.homeFor(s, plan.Post), plan.Post.Legs
-	if !l.takesRoomFor(home, legs) {
+}
+
+// takeRoomAhead has a post that must wait take the room to remember its commit. If it found none at its turn, it would lose its place.
+func (l *Ledger) takeRoomAhead(s *session, p *wire.Post, j *waitingJob) wire.Answer {
+	if refusal := l.postRefusal(s, p); refusal != 0 {
+		return refusal
+	} else if !l.takesRoomFor(l.homeFor(s, p), p.Legs) {
 		return wire.Overloaded
 	}
-	l.close(home, committed, nil)
-	l.rememberLegs(home, legs, l.result.Writes)
+	j.owed = owedFor(p.Legs)
+	l.countRoomAhead(s, j, 1)
 	return 0
+}
+
+// countRoomAhead adds that room, or with a sign of -1 takes it off.
+func (l *Ledger) countRoomAhead(s *session, j *waitingJob, sign int) {
+	if j.owed != nil {
+		s.owe(j.owed, sign)
+		l.onUndo(func() { s.owe(j.owed, -sign) })
+	}
 }

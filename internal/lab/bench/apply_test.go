@@ -104,7 +104,7 @@ func TestOneRoundJobsCreditTheFeesAndHaveARateOfTheirOwn(t *testing.T) {
 	if r.Err() != nil || !r.MoneyConserved || strings.Contains(text, " grants_per_s") || !strings.Contains(text, "peak_one_round_grants_per_s") {
 		t.Fatal(text)
 	}
-	a, b := writesIn(s.values["bench/+9"]), writesIn(s.values["bench/+10"])
+	a, b := writesIn(s.values["bench/+{last-8452112}9"]), writesIn(s.values["bench/+{last-8452112}10"])
 	if transfers := r.Phases[0].Transfers.Jobs + r.Phases[1].Transfers.Jobs; a == 0 || b == 0 || a+b != transfers {
 		t.Errorf("%d transfers credited the fee accounts %d and %d times", transfers, a, b)
 	}

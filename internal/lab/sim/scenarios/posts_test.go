@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -206,13 +207,13 @@ func TestPostsKeepTheirPlacesAmongThemselves(t *testing.T) {
 	}
 }
 
-// The worker keeps its lease at home and loses it in another shard.
+// The worker keeps its lease at home, and does not hear that it has lost it in another shard.
 func TestAPostThatHasLostAPinWhileItWaitedWritesNothing(t *testing.T) {
 	p := newPosting(t)
 	holder := hold(t, p.other, p.names[2])
 	call := p.worker.Post(addOne(p.names...)...)
 	p.Run(50 * time.Millisecond)
-	cut := p.Hold(sim.From(p.worker.Node), func(k *sim.Packet) bool { return k.Shard == 0 })
+	cut := p.Hold(func(k *sim.Packet) bool { return k.Shard == 0 && (k.From == p.worker.Node || k.To == p.worker.Node) })
 	hold(t, p.other, p.names[0]).Release()
 	holder.Release()
 	p.Run(50 * time.Millisecond)
@@ -259,5 +260,79 @@ func TestAPostEndsAJobThatMeetsNoNumber(t *testing.T) {
 		call := p.worker.Post(changes...)
 		p.runs(call, verdict)
 		p.saved(call, saved)
+	}
+}
+
+// The job's pin is drawn in a full shard, and waits there.
+func TestAPostKeepsItsPlaceInAFullShard(t *testing.T) {
+	for name, c := range map[string]struct {
+		reopens bool
+		floor   int64
+		err     error
+		verdict job.Verdict
+		value   string
+	}{
+		"it reopens":                   {true, 0, nil, job.Done, "1"},
+		"it stays full":                {false, 0, session.ErrFull, job.Done, ""},
+		"a condition at home is first": {false, 2, nil, job.BelowFloor, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newPosting(t)
+			commit(t, hold(t, p.other, p.nameIn(0, "ballast")), strings.Repeat("x", 30_000))
+			p.eachWitness(func(n *sim.Node) { n.Capacity = 15_000 })
+			if !p.Until(soon, p.Witnesses[0].Witness(0).Ledger.Full) {
+				t.Fatal("the shard is not full")
+			}
+			holder, call := hold(t, p.other, p.names[0]), p.worker.Post(sim.Add(p.names[0], 1, 0), sim.Add(p.names[2], 1, c.floor))
+			p.Run(time.Second)
+			later := p.other.Get(p.names[0], p.names[2])
+			if c.reopens {
+				p.eachWitness(func(n *sim.Node) { n.Capacity = 0 })
+			}
+			p.Run(5 * time.Second)
+			holder.Release()
+			if call.AwaitEnd(time.Second); !call.Ended || !errors.Is(call.Err, c.err) || call.Request.Job.Verdict != c.verdict {
+				t.Fatalf("it ends with %v and the verdict %d", call.Err, call.Request.Job.Verdict)
+			}
+			if !later.AwaitGrant(time.Second) || later.Value(0) != c.value || later.Value(1) != c.value {
+				t.Errorf("a later read is granted: %v, and does not find %q", later.Granted, c.value)
+			}
+		})
+	}
+}
+
+func (p *posting) eachWitness(f func(*sim.Node)) {
+	for _, n := range p.Witnesses {
+		f(n)
+	}
+}
+
+// While the job waits, commits whose pins are never written fill the room in which its home remembers them.
+func TestAPostKeepsItsPlaceWhileItsHomeRunsOutOfRoom(t *testing.T) {
+	p := newPosting(t)
+	p.eachWitness(func(n *sim.Node) { n.Allowance = 4 << 20 })
+	p.Run(2 * time.Second)
+	holder, call := hold(t, p.other, p.names[2]), p.worker.Post(addOne(p.names...)...)
+	p.Run(time.Second)
+	later := p.other.Get(p.names[2])
+
+	filler, fillers := p.worker.Another(), make([]*sim.Call, 1500)
+	for i := range fillers {
+		fillers[i] = filler.Post(addOne(p.inEachShard(fmt.Sprint(i, "/"))...)...)
+		fillers[i].Changed = nil
+	}
+	p.Run(time.Second)
+	p.Drop(sim.From(filler.Node), func(k *sim.Packet) bool { return k.Shard < 2 })
+	p.Drop(sim.Is[*wire.Carried])
+	for _, c := range fillers {
+		c.Post()
+	}
+	if p.Run(200 * time.Millisecond); !slices.ContainsFunc(fillers, func(c *sim.Call) bool { return c.Granted && !c.Ended }) {
+		t.Fatal("there is room for all")
+	}
+
+	holder.Release()
+	if p.Run(200 * time.Millisecond); !call.Ended || call.Err != nil || !later.Ended || later.Value(0) != "1" {
+		t.Errorf("a later read has passed the job, which has ended: %v, with %v", call.Ended, call.Err)
 	}
 }
