@@ -11,12 +11,11 @@ import (
 )
 
 // shiftBallast fills a shard with records that no rule looks at, leaves it full for some seconds and makes room again, until the load stops.
-// Each of the first two shards has a fee account, so a credit meets a full shard at its home and away from it.
 func (l *loader) shiftBallast() {
 	c, native := l.clients[0].Load().caller.(goCaller)
 	value := make([]byte, 64<<10)
 	for native && !l.stop.Load() {
-		tag := l.tags[rand.IntN(2)%len(l.tags)]
+		tag := l.tags[rand.IntN(len(l.tags))]
 		write := func(n int, change func(name string) ll.Change) error {
 			ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
 			defer cancel()

@@ -24,7 +24,7 @@ func (c *checker) places() {
 	}
 	for name, r := range c.records {
 		for _, u := range r.uses {
-			if !u.k.HasToken || u.inBatch() || u.Got-u.Call < 300*ms || c.shardsOf(u.Op)[0] != shardOf(name, c.shards) || u.Kind == "apply" && c.across(u.Op) || c.wasPaused(u.Op, u.Call, u.Call+200*ms) {
+			if !u.k.HasToken || u.inBatch() || u.Got-u.Call < 300*ms || c.shardsOf(u.Op)[0] != shardOf(name, c.shards) || c.wasPaused(u.Op, u.Call, u.Call+200*ms) {
 				continue
 			}
 			if c.behindAgents(u.Op) && (!c.hidden() || c.staged("lies")) { // it may have moved, and joined the queue again
@@ -38,7 +38,9 @@ func (c *checker) places() {
 			if queued > u.Got || u.Deadline != 0 || !slices.ContainsFunc(u.Keys, func(k Key) bool { return k.Exclusive && shardOf(k.Name, c.shards) == shardOf(name, c.shards) }) {
 				continue
 			}
-			c.counts["waiters' places checked"]++
+			if c.counts["waiters' places checked"]++; u.Kind == "apply" && c.across(u.Op) {
+				c.counts["places across shards checked"]++
+			}
 			for i := sort.Search(len(r.uses), func(i int) bool { return r.uses[i].Call > queued }); i < len(r.uses) && r.uses[i].Call < u.Got; i++ {
 				if v := r.uses[i]; v.k.HasToken && v.k.Token < u.k.Token {
 					c.bad("a waiter lost its place", "%s: %v, queued by %.3f, was passed by %v", name, u.Op, float64(queued)/1e9, v.Op)

@@ -67,14 +67,16 @@ func (l *loader) pick(r *rand.Rand, kinds string, n int) (names []string, tag in
 const feePrefix = "a/fee/"
 
 // withFee may add a record that is busy enough for its shard to decide the job, as docs/shards.md says under "A hot account".
-// One is in the first shard, and the other in the second, which may lie between the job's other shards or above them.
 func (l *loader) withFee(r *rand.Rand, names []string, share float64) []string {
-	fee := fmt.Sprintf("%s{t%d}", feePrefix, l.tags[r.IntN(2)%len(l.tags)])
+	fee := fmt.Sprintf("%s{t%d}", feePrefix, l.feeTag(r))
 	if r.Float64() >= share || slices.Contains(names, fee) {
 		return names
 	}
 	return append(names, fee)
 }
+
+// feeTag is in the last shard or the one before, which is a job's highest only now and then.
+func (l *loader) feeTag(r *rand.Rand) int { return l.tags[max(0, len(l.tags)-1-r.IntN(2))] }
 
 func (l *loader) tag(r *rand.Rand) int { return l.tags[r.IntN(len(l.tags))] }
 
