@@ -95,9 +95,9 @@ Three of the 11 had said **wrong**, and the other eight could not make their loa
 |---|---|---|
 | `altered-coordinator-padding-voids-the-claim` | In three runs the claim had 5 to 40% of the replies as late. | 51 of 76, as [before](bugs/altered-coordinator-padding-voids-the-claim.md). |
 | `old-profile-cannot-catch-up` | In three runs one read of three ran out of its 10 s. | Right, but the reads took 5 to 9 s after 150 changes, so there is little room. |
-| `firewall-forgets-workers` | One holder of four lost its lock, in two runs of seven. | Right in one run. A holder has at most 1.5 s to dial again, and in those two a new client took 0.5 and 2.2 s. We take it for starvation, without proof. |
+| `firewall-forgets-workers` | One holder of four lost its lock, in two runs of seven. | Right in one run. A holder has [only 0.55 s](bugs/firewall-forgets-workers.md) to dial again and renew, and in those two a new client took 0.5 and 2.2 s. |
 
-`cut-off-gateways-cost-locks` lost 2 locks of 90 in an earlier, crowded run, and was right in this one.
+`cut-off-gateways-cost-locks` lost 2 locks of 90 in an earlier, crowded run, and was right in this one. [Its holders have 600 ms](bugs/cut-off-gateways-cost-locks.md) to open their links.
 
 Each of the four that no longer fit was right as a copy, in one run on b2f23f55.
 

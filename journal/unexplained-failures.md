@@ -32,6 +32,16 @@ To tell starvation from a hang, we ran the first of them and `TestABatchKeepsIts
 
 So each is a long chain of rounds under one deadline, and runs out of it while it still advances, once a round takes about a tenth of a second. No run hung. Both are unchanged, since CI gives them cores of their own.
 
+`TestAddAndDeleteCommands` and `TestAnAgentServesNoCallerBeyondItsCredential` had each failed once beside five reproductions and a build. Their output was not kept, so we starved them on one core.
+
+| clusters on that core | the first | the second |
+|---|---|---|
+| eight | failed 4 times of 4 | failed 4 times of 4 |
+| three | failed 3 times of 10 | passed 10 times |
+
+Every failure was the 45 s running out, each at another line of a test that was still advancing. No answer was wrong. An idle node wants about a twentieth of a core, so three clusters fill one, and a command then takes 1.5 s. The first test runs 28 in a row.
+The agent ends a caller's link under one lock before it gives up any grant, so we see no race in the second. Both are unchanged.
+
 ## First calls of 7,500 clients lose their grants
 
 `rolling-restart-redial-storm` can fail before it restarts anything: 126 to 511 of the clients' first calls get "the grant is lost", while the idle holders keep their locks. The nodes have four cores, and in one such run the leader logged that it heard too few witnesses.
