@@ -75,4 +75,4 @@ A test that is wrong may be replaced only by one as strict, and someone who did 
 | `TestHeadroomTakesNoMemoryOfItsOwn` | The collector's percentages follow a new formula, and a heap without pointers is a new case. | As strict. They are exact, none is higher than before, and the limit on memory is the same. |
 | Two tests of the dashboard's text | They expect 2m1s for a count of 122 s, where they expected 2m2s. | Right, since [the count can be a second too high](bugs/dashboard-overstates-a-wait.md), and the page says "at least". They are as exact. |
 | `TestTheLogIsCompressed` | It is now `TestTheLogAndTheStatesAreCompressed`, and covers the states too. | As strict. |
-| The four scenarios about a post that gives way, `TestOnlyALentPinHearsThatItIsWantedAndOnlyOnce`, `TestAJobGivesWayOnlySoOften`, `TestAPostLeavesToAnOrdinaryTransferWhatItCannotFinish` and six mutants | Replaced, since [no post gives way or starts again](credits-across-shards.md). The other tests of posts have the highest shard as their home, which is now the only choice. | Stricter. They allowed a job to lose its place. Five new scenarios and five mutants demand that it keeps it. |
+| The four scenarios about a post that gives way, `TestOnlyALentPinHearsThatItIsWantedAndOnlyOnce`, `TestAJobGivesWayOnlySoOften`, `TestAPostLeavesToAnOrdinaryTransferWhatItCannotFinish` and six mutants | Replaced, since [no post gives way or starts again](credits-across-shards.md). The other tests of posts have the highest shard as their home, which is now the only choice. | Stricter. They allowed a job to lose its place. Six new scenarios and six mutants demand that it keeps it. |

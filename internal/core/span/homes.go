@@ -36,7 +36,8 @@ type usage struct {
 
 // Plan is how one Apply goes about its attempts.
 type Plan struct {
-	Posts bool // they are for SubmitToPost
+	Posts bool   // they may be for SubmitToPost
+	Home  uint16 // if they are
 
 	homes    *Homes
 	followed []followed
@@ -75,7 +76,7 @@ func (h *Homes) Begin(shardOf func([]byte) uint16, apply *session.Request) Plan 
 		}
 	}
 	// A record that is about as busy would set the pace anyway, and a pin is held a round longer than a home's lock.
-	p.Posts = atLast > 0 && below <= atLast/2
+	p.Posts, p.Home = atLast > 0 && below <= atLast/2, last
 	return p
 }
 

@@ -82,7 +82,8 @@ func (l *leg) Waits() {
 	r := l.whole
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if l.waits, l.waited = true, true; r.phase == acquiring && !l.givenBack {
+	silentOpen := l.n == 0 && r.post != nil && l.session().Stalled() // its pins are in lower shards, and keep their places
+	if l.waited = true; r.phase == acquiring && !l.givenBack && !silentOpen {
 		r.giveBack(l.n + 1)
 	}
 }

@@ -91,7 +91,6 @@ type leg struct {
 	tried             bool // it was asked for beside the home, and not to wait
 	givenBack         bool // it was tried or refused, and is no part of the request any more
 	saved             bool // it has ended as the worker asked
-	waits             bool // see session.Leg
 	waited            bool // it, or a try before it, was not granted at once
 }
 

@@ -191,6 +191,20 @@ func TestAnOutageLongerThanTheLeaseCostsAPostNoPlace(t *testing.T) {
 	check()
 }
 
+func TestAHomeThatIsSlowToOpenCostsAPostNoPlace(t *testing.T) {
+	p := newPosting(t)
+	holder := hold(t, p.other, p.names[0])
+	slow := p.Hold(sim.From(p.worker.Node), func(k *sim.Packet) bool { return k.Shard == 2 })
+	call := p.worker.Post(addOne(p.names...)...)
+	p.Run(time.Second)
+	check := p.queueBehind(0)
+	slow.Release()
+	p.Run(time.Second)
+	holder.Release()
+	p.runs(call, job.Done)
+	check()
+}
+
 func TestPostsKeepTheirPlacesAmongThemselves(t *testing.T) {
 	p := newPosting(t)
 	holder := hold(t, p.other, p.names[2])
