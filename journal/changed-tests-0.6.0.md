@@ -71,7 +71,7 @@ A test that is wrong may be replaced only by one as strict, and someone who did 
 | `TestTablesMultiplyAsTheLibraryDoes` | It compares sB − kA with the library, in groups of 1 to 17, where it compared one product and its negative. The function that it called [is gone](signatures-in-lanes.md). | As strict. It uses every entry that a reduced scalar can reach, and no other scalar gets that far. |
 | The tests that begin with `lengthy.Test` | A plain `go test` [skips them](quick-tests.md). | As strict in CI, which runs them all. |
 | The drill's check that no read passes a holder | It leaves out peeks, which the drill now makes. | Right, since a peek waits for no holder. Every other call is checked as before. |
-| `TestACheckFindsABookThatIsNotTheLogs` | It has two more cases, on each side of 100 ms. | It follows [a fix](bugs/honest-book-does-not-verify.md). The old case is unchanged. |
+| `TestACheckFindsABookThatIsNotTheLogs` | It has two more cases: a book that is off by a nanosecond fails, and one with a wider range passes. | Stricter. It follows [a fix](bugs/honest-book-does-not-verify.md). The old case is unchanged. |
 | `TestHeadroomTakesNoMemoryOfItsOwn` | The collector's percentages follow a new formula, and a heap without pointers is a new case. | As strict. They are exact, none is higher than before, and the limit on memory is the same. |
 | Two tests of the dashboard's text | They expect 2m1s for a count of 122 s, where they expected 2m2s. | Right, since [the count can be a second too high](bugs/dashboard-overstates-a-wait.md), and the page says "at least". They are as exact. |
 | `TestTheLogIsCompressed` | It is now `TestTheLogAndTheStatesAreCompressed`, and covers the states too. | As strict. |

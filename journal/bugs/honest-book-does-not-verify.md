@@ -7,6 +7,8 @@
 **Cause.** A batch without a certificate of its own is dated no earlier than the last certified one, if that moves it by 100 ms at most. The keeper starts a replay for each file, and so lacks that bound for the file's first batches. `verify` replays straight through, and has it.
 The check wanted the two dates to overlap, and each was a single instant.
 
-**Fix.** They may be 100 ms apart, which is what a single time stands for everywhere else. Carrying the bound from file to file would not have covered a keeper that starts from a saved state, which has none.
+**A first fix** let them be 100 ms apart. That hid the cause, which could also [make a statement differ from an export](statement-differs-from-export.md).
 
-**Test.** `TestACheckFindsABookThatIsNotTheLogs` has both sides of that limit. The archive of that run now verifies.
+**Fix.** A batch is no longer moved up to the one before it, so every reader gives it the same time.
+
+**Test.** `TestACheckFindsABookThatIsNotTheLogs` refuses a book that is off by a nanosecond, and takes one with a wider range.

@@ -28,7 +28,7 @@ func (a *Archive) Reach(ctx context.Context, target follow.Target) (_ *follow.Cu
 		return nil, err
 	}
 	ends := target.Listed
-	target.NoWrites = true
+	target.NoWrites, target.AsStatements = true, !target.Until.IsZero()
 	if !target.Cut.IsZero() {
 		ends = nil
 		for shard, mark := range target.Cut.Shards {

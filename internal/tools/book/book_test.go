@@ -297,8 +297,10 @@ func TestACheckFindsABookThatIsNotTheLogs(t *testing.T) {
 		}
 	}
 	for want, forge := range map[string]func(*scribe, *follow.Step){
-		"":                earlier(wire.ClocksAgree), // as an honest keeper's may be, whose replay began elsewhere
-		"another time":    earlier(wire.ClocksAgree + 1),
+		"": func(_ *scribe, step *follow.Step) { // as an honest keeper's may be, whose replay began elsewhere
+			step.Earliest = step.Earliest.Add(-time.Second)
+		},
+		"another time":    earlier(1),
 		"too few commits": func(s *scribe, _ *follow.Step) { s.wanted = map[string]bool{name: true} },
 		"another time than the log": func(_ *scribe, step *follow.Step) {
 			step.When = follow.When{Earliest: time.Unix(1, 0), Latest: time.Unix(1, 0)}

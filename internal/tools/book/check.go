@@ -12,7 +12,6 @@ import (
 
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/protocol/books"
-	"github.com/lockledger/lockledger/internal/protocol/wire"
 	"github.com/lockledger/lockledger/internal/tools/archive"
 	"github.com/lockledger/lockledger/internal/tools/follow"
 )
@@ -102,7 +101,7 @@ func (c *checker) skipTo(batch uint64) (err error) {
 	return err
 }
 
-// compare allows for dates that depend on where a replay began: only one that has seen a batch's forerunners moves its time up to theirs.
+// compare allows for a wider range than its own, since a replay that began later knows less of a batch's forerunners.
 func (c *checker) compare(step *follow.Step, made *commit) error {
 	index := step.Header.Index
 	if c.head == nil || c.head.seal.Batch().Index != index {
@@ -110,7 +109,7 @@ func (c *checker) compare(step *follow.Step, made *commit) error {
 	}
 	if made.since = c.head.since; !bytes.Equal(codec.Append(nil, made), codec.Append(nil, c.head)) {
 		return c.differs(index, "another commit than the log")
-	} else if distance(c.head.when, whenOf(step)) > int64(wire.ClocksAgree) {
+	} else if distance(c.head.when.Settled(), step.Nanos().Settled()) > 0 {
 		return c.differs(index, "another time than the log")
 	}
 	return c.advance()

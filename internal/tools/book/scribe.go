@@ -84,7 +84,7 @@ func (s *scribe) add(step *follow.Step) error {
 	s.noteSettled()
 	step.Ledger.RecordTip()
 	if index, f := step.Header.Index, &s.footer; index >= s.from {
-		when := whenOf(step)
+		when := step.Nanos()
 		if f.First == 0 {
 			*f = footer{cluster: step.File.ID, shard: step.Header.Shard, times: when}
 			f.First = index
@@ -105,10 +105,6 @@ func (s *scribe) noteSettled() {
 	}
 	s.unsettled = append(s.unsettled, s.step.Header)
 	s.unsettled[len(s.unsettled)-1].Signature = sig.Signature{}
-}
-
-func whenOf(step *follow.Step) books.When {
-	return books.When{Earliest: step.Earliest.UnixNano(), Latest: step.Latest.UnixNano()}
 }
 
 // Add implements ledger.Recorder.
@@ -165,7 +161,7 @@ func (s *scribe) collect(most int) {
 }
 
 func (s *scribe) heading() heading {
-	h := heading{when: whenOf(s.step)}
+	h := heading{when: s.step.Nanos()}
 	h.seal.Headers, h.seal.Certificate = s.step.Stretch.Certify(s.step.Offset)
 	for i := range h.seal.Headers {
 		h.seal.Headers[i].Signature = sig.Signature{}

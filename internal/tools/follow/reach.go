@@ -39,6 +39,8 @@ type Target struct {
 	KeepsID func(name []byte, batch uint64) bool
 	// NoWrites says that the caller does not look at the writes of the Edges. Finding them takes as long as the replay.
 	NoWrites bool
+	// AsStatements goes with Until. It refuses a cut that needs a batch which a statement dates from then on.
+	AsStatements bool
 }
 
 // Reach replays a backup's ledgers to exactly the target. If that names no one cut, or one that halves a transfer or is not of one moment, the error is a *Refusal.
@@ -216,6 +218,10 @@ func (t *tracks) advance(k *track) error {
 			return beyondArchive(k.goal)
 		} else if err != nil {
 			return err
+		}
+		if t.target.AsStatements && step.isFrom(t.target.Until) && (scanned{Batch: step.Batch}).mayWrite() {
+			why := fmt.Errorf("the witnesses' times disagree or are missing near that time: batch %d is dated %s, but comes before one that is dated earlier", at+1, stamp(nanos(step.Latest)))
+			return refuse(why, k.shard, at+1, k.goal+1)
 		}
 		k.keep(step, t.needsWrites())
 	}

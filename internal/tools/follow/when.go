@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core/replica"
+	"github.com/lockledger/lockledger/internal/protocol/books"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -25,6 +26,14 @@ const (
 
 // When bounds the time at which the witnesses saw a batch. The two ends differ if a witness's time is missing, or no majority agrees.
 type When struct{ Earliest, Latest time.Time }
+
+// Nanos is the form that a book keeps.
+func (w When) Nanos() books.When {
+	return books.When{Earliest: w.Earliest.UnixNano(), Latest: w.Latest.UnixNano()}
+}
+
+// isFrom reports whether a statement that ends at a moment leaves out what has this time.
+func (w When) isFrom(moment time.Time) bool { return w.Nanos().Settled().Earliest >= nanos(moment) }
 
 // span is a When in Unix nanoseconds. Zero is unknown.
 type span struct{ earliest, latest int64 }
@@ -135,29 +144,44 @@ func (d *dater) certified(b *dated, index uint64, quorum int) span {
 }
 
 // fill dates the batches between the last certified one and the next, which bound their times.
+//
+// Readers begin at different batches, and so know more or less of what came before. That may narrow a range, but it
+// must not move the end of a narrow one: a statement and an export both go by that. See journal/bugs/statement-differs-from-export.md.
 func (d *dater) fill(batches []dated, next span, quorumOf quorums) {
+	before := cmp.Or(d.before, next.earliest)
+	if next != (span{}) && before <= next.latest+near {
+		before = min(before, next.latest)
+	}
+	bounds := between(before, cmp.Or(next.latest, before))
 	for i := range batches {
 		b, quorum := &batches[i], quorumOf(batches[i].set)
-		b.span = between(cmp.Or(d.before, next.earliest), cmp.Or(next.latest, d.before))
-		if len(b.times) == 0 || next.width() > apart && len(b.times) < quorum {
+		if b.span = bounds; len(b.times) == 0 || next.width() > apart && len(b.times) < quorum {
 			continue
 		}
 		own, agreed := b.times.middle(min(quorum, len(b.times)))
 		if !agreed {
 			own.earliest = b.times.least()
 		}
-		if len(b.times) < quorum { // the middle one is missing, and may be a little later
-			own.latest += near
-		}
 		if d.before == 0 {
 			b.earliest = min(cmp.Or(b.earliest, own.earliest), own.earliest)
 		}
-		if next == (span{}) {
-			b.latest = max(b.latest, own.latest)
+		switch {
+		case len(b.times) < quorum: // the middle one is missing, and may be a little later
+			if own.latest += near; next == (span{}) {
+				b.latest = max(b.latest, own.latest)
+			}
+			if own.latest >= b.earliest-near {
+				b.latest = min(b.latest, own.latest)
+			}
+		case next == (span{}) || own.earliest > next.latest+near: // the log ends, or the clocks were set back
+			b.latest = own.latest
+		default:
+			b.latest = min(own.latest, next.latest)
 		}
-		if own.latest >= b.earliest-near && own.earliest <= b.latest+near {
-			b.span = span{b.clamp(min(own.earliest, cmp.Or(next.earliest, own.earliest))), b.clamp(own.latest)}
+		if own.earliest <= b.latest+near {
+			b.earliest = max(b.earliest, min(own.earliest, cmp.Or(next.earliest, own.earliest)))
 		}
+		b.earliest = min(b.earliest, b.latest)
 	}
 }
 

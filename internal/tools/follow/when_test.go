@@ -295,3 +295,26 @@ func TestAWrongClockBesideADistantOrMissingWitnessLeavesOnlyItsErrorInDoubt(t *t
 		}
 	}
 }
+
+// A reader that begins at a saved state knows only the time in some certificate before it.
+func TestWhereAReaderBeginsMovesNoDate(t *testing.T) {
+	for seed := range uint64(300) {
+		w, whole := newWeather(seed, climate{rules: wire.Rules, chronic: seed%5 == 0, lags: seed%3 == 0}), newDater(0)
+		for n := range w.off {
+			w.off[n] += w.Int64N(near)
+		}
+		for range 100 {
+			w.change()
+			certified := signedBy(&w.last)
+			s, _, _ := w.stretch()
+			want := whole.date(s, w.quorums)
+			for _, before := range certified {
+				for i, got := range newDater(before).date(s, w.quorums) {
+					if got.width() <= near && want[i].width() <= near && got.latest != want[i].latest {
+						t.Fatalf("seed %d: batch %d is dated %v, but %v from a later start", seed, s.Batches[i].Position.Index, want[i].span, got.span)
+					}
+				}
+			}
+		}
+	}
+}
