@@ -19,7 +19,7 @@ import (
 var feedWorkload = flag.String("feed-workload", "../workloads/harborline.json", "for BenchmarkFeed")
 
 // BenchmarkFeed runs a workload on a new cluster with no reader, with one of all records, with one that has
-// stopped, with 25,000 watched names on 100 clients, and with 1,000 narrow feeds on one client or on 100.
+// stopped, and with each of the crowds. They begin before the records are imported.
 // For each phase it gives a transfer's p99, and how long after it was sent a probe's write reached the reader.
 func BenchmarkFeed(b *testing.B) {
 	for _, reader := range []string{"none", "following", "stopped", "watching", "loops", "clients"} {
@@ -38,10 +38,9 @@ func BenchmarkFeed(b *testing.B) {
 			var beside sync.WaitGroup
 			var got followed
 			beside.Go(func() { writeProbes(ctx, client) })
-			if reader == "watching" {
-				got.watch(ctx, b, c.profile(), &beside)
-			} else if clients := map[string]int{"loops": 1, "clients": 100}[reader]; clients > 0 {
-				got.loop(ctx, b, c.profile(), clients, &beside)
+			if clients := openCrowd(b, reader, c.profile()); clients != nil {
+				defer closeAll(clients)
+				got.join(ctx, b, reader, clients, &beside)
 			} else if reader != "none" {
 				beside.Go(func() { got.follow(ctx, b, client, reader == "stopped") })
 			}
@@ -91,18 +90,38 @@ func (f *followed) follow(ctx context.Context, b *testing.B, client *lockledger.
 	}
 }
 
-// watch has each client watch the probe and 250 of the workload's records, which are spread from the hottest to the coldest.
-func (f *followed) watch(ctx context.Context, b *testing.B, profile string, beside *sync.WaitGroup) {
-	const clients, each = 100, 250
-	f.lags = map[time.Time]time.Duration{}
-	for n := range clients {
-		client, err := lockledger.Open(ctx, profile)
+// openCrowd opens the clients of a crowd: 100 with 25,000 watched names, or one or 100 with 1,000 narrow feeds.
+func openCrowd(b *testing.B, crowd, profile string) (clients []*lockledger.Client) {
+	for range map[string]int{"watching": 100, "loops": 1, "clients": 100}[crowd] {
+		client, err := lockledger.Open(b.Context(), profile)
 		if err != nil {
 			b.Fatal(err)
 		}
-		context.AfterFunc(ctx, func() { client.Close() })
+		clients = append(clients, client)
+	}
+	return clients
+}
+
+func closeAll(clients []*lockledger.Client) {
+	for _, client := range clients {
+		client.Close()
+	}
+}
+
+func (f *followed) join(ctx context.Context, b *testing.B, crowd string, clients []*lockledger.Client, beside *sync.WaitGroup) {
+	if f.lags = map[time.Time]time.Duration{}; crowd == "watching" {
+		f.watch(ctx, b, clients, beside)
+	} else {
+		f.loop(ctx, b, clients, beside)
+	}
+}
+
+// watch has each client watch the probe and 250 of the workload's records, which are spread from the hottest to the coldest.
+func (f *followed) watch(ctx context.Context, b *testing.B, clients []*lockledger.Client, beside *sync.WaitGroup) {
+	const each = 250
+	for n, client := range clients {
 		for i := range each + 1 {
-			name := fmt.Sprint("bench/", (i*clients+n)*100)
+			name := fmt.Sprint("bench/", (i*len(clients)+n)*100)
 			if i == each {
 				name = "probe"
 			}
@@ -119,16 +138,10 @@ func (f *followed) watch(ctx context.Context, b *testing.B, profile string, besi
 }
 
 // loop spreads the feeds over some clients. Every hundredth is that of the probe, and each other is of one record.
-func (f *followed) loop(ctx context.Context, b *testing.B, profile string, clients int, beside *sync.WaitGroup) {
+func (f *followed) loop(ctx context.Context, b *testing.B, clients []*lockledger.Client, beside *sync.WaitGroup) {
 	const feeds = 1000
-	f.lags = map[time.Time]time.Duration{}
-	for n := range clients {
-		client, err := lockledger.Open(ctx, profile)
-		if err != nil {
-			b.Fatal(err)
-		}
-		context.AfterFunc(ctx, func() { client.Close() })
-		for i := n * feeds / clients; i < (n+1)*feeds/clients; i++ {
+	for n, client := range clients {
+		for i := n * feeds / len(clients); i < (n+1)*feeds/len(clients); i++ {
 			name := fmt.Sprint("bench/", 300_000+i)
 			if i%100 == 0 {
 				name = "probe"
