@@ -40,6 +40,10 @@ class Agent(Calls[Grant]):
         """Reads a record's last committed value, and waits for no holder. Two peeks are of two moments."""
         return finish(self._peek(name, timeout))
 
+    def peek_with_proof(self, name: str, timeout: float | None = None) -> tuple[Record, bytes]:
+        """Is like peek, and also returns a file for `lockledger verify`."""
+        return finish(self._peek_with_proof(name, timeout))
+
     def names(self, prefix: str, timeout: float | None = None) -> Iterator[str]:
         """Yields the names that start with prefix and have a value, in order. The timeout is for each page."""
         after = ""

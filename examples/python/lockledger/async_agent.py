@@ -39,6 +39,10 @@ class AsyncAgent(Calls[AsyncGrant]):
         """Is like Agent.peek."""
         return self._peek(name, timeout)
 
+    def peek_with_proof(self, name: str, timeout: float | None = None) -> Later[tuple[Record, bytes]]:
+        """Is like Agent.peek_with_proof."""
+        return self._peek_with_proof(name, timeout)
+
     async def names(self, prefix: str, timeout: float | None = None) -> AsyncIterator[str]:
         """Is like Agent.names."""
         after = ""

@@ -4,6 +4,7 @@ import abc
 import contextlib
 import inspect
 import os
+from base64 import b64decode
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from typing import Any, Generic, TypeVar
 
@@ -16,7 +17,7 @@ from .errors import AgentError, is_about_another_id, is_interruption
 from .grant import Held
 from .link import Granted
 from .plain import first_not_plain
-from .requests import Change, Issued, Locks, Record, copy_of, text_of, with_id
+from .requests import Change, Issued, Locks, Record, Records, copy_of, text_of, with_id
 from .route import Route
 from .wire import Request
 
@@ -78,11 +79,15 @@ class Calls(abc.ABC, Generic[G]):
 
     async def _read(self, names: list[str], timeout: float | None) -> list[Record]:
         records = (await self._call("Get", {"names": names, "text": True}, timeout))["records"]
-        return [Record(text_of(records, name), int(records[name]["version"])) for name in names]
+        return [_record_of(records, name) for name in names]
 
     async def _peek(self, name: str, timeout: float | None) -> Record:
         records = (await self._call("Get", {"names": [name], "text": True, "peek": True}, timeout))["records"]
-        return Record(text_of(records, name), int(records[name]["version"]))
+        return _record_of(records, name)
+
+    async def _peek_with_proof(self, name: str, timeout: float | None) -> tuple[Record, bytes]:
+        reply = await self._call("Get", {"names": [name], "text": True, "peek": True, "proof": True}, timeout)
+        return _record_of(reply["records"], name), b64decode(reply["proof"])
 
     async def _get(self, names: list[str], timeout: float | None) -> list[str | None]:
         return [record.text for record in await self._read(names, timeout)]
@@ -271,3 +276,7 @@ class Feed:
             self._cursor = self._told = page["cursor"]
             self._loop = page["loop"]
         return commits
+
+
+def _record_of(records: Records, name: str) -> Record:
+    return Record(text_of(records, name), int(records[name]["version"]))

@@ -64,8 +64,8 @@ class Request:
         elif self.kind == GET:
             self.locks = [(SHARED, name) for name in fields.get("names", ())]
             self._body = _list([_text(name) for _, name in self.locks])
-            if fields.get("peek") and (len(self.locks) != 1 or fields.get("proof")):
-                raise invalid("a peek takes one name, and has no proof")
+            if fields.get("peek") and len(self.locks) != 1:
+                raise invalid("a peek takes one name")
         elif self.kind == APPLY:
             self.locks = [(EXCLUSIVE, change.name) for change in fields.get("changes", ())]
             self._body = _list([_change(change) for change in fields.get("changes", ())])

@@ -153,6 +153,15 @@ class NetworkTest(AgentTest):
             with self.assert_fails("invalid_argument"):
                 by.call("Get", {"names": names, "peek": True})
 
+    def test_a_peeks_proof_verifies_offline(self) -> None:
+        agent.apply([{"name": "peeked", "text": "seen under proof"}])
+        for by in agent, self.through(self.serve()[1]):
+            for name, shown in ("peeked", "seen under proof"), ("peeked/none", "peeked/none"):
+                record, proof = by.peek_with_proof(name)
+                Path(self.profile, "proof").write_bytes(proof)
+                said = lockledger("verify", "--cluster", f"{CLUSTER}/cluster.json", f"{self.profile}/proof")
+                self.assertEqual((record, "Valid peek" in said, shown in said), (by.peek(name), True, True))
+
     def test_a_call_off_says_that_a_run_has_started_the_job(self) -> None:
         remote = self.through(self.serve()[1])
         agent.acquire({"once": "started#run-1"}).mark_done()

@@ -30,6 +30,7 @@ import {
   type JobID,
   type Locks,
   type Read,
+  type Records,
   rowOf,
   textOf,
   withOwnFields,
@@ -88,13 +89,19 @@ export class Agent {
   async read(names: string[], signal?: AbortSignal): Promise<Read[]> {
     const asked = copyOf(names);
     const { records } = await this.call("Get", { names: asked, text: true }, signal);
-    return asked.map((name) => ({ text: textOf(records, name), version: BigInt(rowOf(records, name).version) }));
+    return asked.map((name) => readOf(records, name));
   }
 
   /** Reads a record's last committed value, and waits for no holder. Two peeks are of two moments. */
   async peek(name: string, signal?: AbortSignal): Promise<Read> {
     const { records } = await this.call("Get", { names: [name], text: true, peek: true }, signal);
-    return { text: textOf(records, name), version: BigInt(rowOf(records, name).version) };
+    return readOf(records, name);
+  }
+
+  /** Is like peek, and also returns a file for `lockledger verify`. */
+  async peekWithProof(name: string, signal?: AbortSignal): Promise<Read & { proof: Buffer }> {
+    const { records, proof } = await this.call("Get", { names: [name], text: true, peek: true, proof: true }, signal);
+    return { ...readOf(records, name), proof: Buffer.from(proof ?? "", "base64") };
   }
 
   /** Yields the names that start with prefix and have a value, in order. */
@@ -359,4 +366,8 @@ function refusalOf(result: unknown): TypeError | undefined {
   return kind === undefined
     ? undefined
     : new TypeError(`a job must return plain data, not a value of type ${kind}, so no record was written`);
+}
+
+function readOf(records: Records, name: string): Read {
+  return { text: textOf(records, name), version: BigInt(rowOf(records, name).version) };
 }

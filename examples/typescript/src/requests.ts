@@ -49,7 +49,7 @@ export type Write = { name: string } & ({ text: string } | { delete: true });
 /** The request and the reply of each call. */
 export interface Calls {
   Acquire: [Locks & { text: true; repeatable?: boolean }, { grant: string; records: Records; validMs: string }];
-  Get: [{ names: string[]; text: true; peek?: true }, { records: Records }];
+  Get: [{ names: string[]; text: true; peek?: true; proof?: true }, { records: Records; proof?: string }];
   Apply: [JobID & { changes: Change[]; text: true }, { records: Records }];
   CallOff: [JobID, object];
   List: [{ prefix: string; after: string }, { names: string[]; binaryNames: string[]; next: string }];

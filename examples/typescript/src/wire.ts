@@ -90,9 +90,6 @@ export class Request {
   }
 
   #addOptions({ once, issued, holdMs, leaseMs, maxAgeMs, label, noWait, repeatable, proof, peek }: Fields): void {
-    if (peek && proof) {
-      throw invalid("a peek has no proof");
-    }
     if (once === undefined && (issued !== undefined || this.method === "CallOff")) {
       throw invalid("the once id is missing");
     }

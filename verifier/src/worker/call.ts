@@ -2,9 +2,10 @@
 import type { Cluster } from "../cluster.js";
 import { sha256 } from "../crypto.js";
 import { applied, checkItem, shows, valueHash, versionAfter } from "../lock.js";
+import { peekMagic } from "../peek.js";
 import { proofMagic } from "../proof.js";
 import { counted, int, must } from "../reader.js";
-import { certified, type Echo, type Seen, type Sight } from "./clippings.js";
+import { certified, type Echo, type Seen, type Shown, type Sight } from "./clippings.js";
 import {
   type Claim,
   calledOff,
@@ -148,8 +149,10 @@ export class Checked {
     );
   }
 
-  /** Returns what `lockledger verify` checks: the grants, and the ends of a call that is done. */
+  /** Returns what `lockledger verify` checks: a peek's sight, or the grants and the ends of a call that is done. */
   proofFile(): Buffer {
+    if (this.#sight)
+      return Buffer.concat([Buffer.from(peekMagic), this.#cluster.id, this.#shown(this.#sight, [], false)]);
     const { writes } = this.result;
     const entries = this.#tickets.flatMap(({ name, at, grant, end }) => {
       if (!grant) return [];
@@ -162,10 +165,10 @@ export class Checked {
     return Buffer.concat([Buffer.from(proofMagic), this.#cluster.id, int(4, entries.length), ...entries]);
   }
 
-  #shown({ encoded, path, place, batch }: Seen, rest: Buffer[]): Buffer {
+  #shown({ encoded, path, place, batch }: Shown, rest: Buffer[], keepsSignature = true): Buffer {
     const [{ header }, certified] = [batch, Buffer.from(batch.encoded)];
     // No check has needed the leader's signature. A file with a garbled one is refused, and one with a blank is not.
-    if (!this.#cluster.signed(header.leader, "header", header.signature, header.encoded))
+    if (!keepsSignature || !this.#cluster.signed(header.leader, "header", header.signature, header.encoded))
       certified.fill(0, header.encoded.length, header.encoded.length + 64);
     return Buffer.concat([encoded, ...rest, path, place, certified]);
   }

@@ -21,12 +21,16 @@ export interface Echo extends Owned {
   tag: Buffer;
 }
 
-export type Sight = ReturnType<typeof readSight> & { shard: number; index: bigint };
+export type Sight = ReturnType<typeof readSight> & Shown & { shard: number; index: bigint };
 
-/** A certified entry, and for a grant the record as that found it. The rest is what a proof's file repeats. */
-export interface Seen extends Owned {
+/** A certified entry, and for a grant the record as that found it. */
+export interface Seen extends Owned, Shown {
   item: Item;
   content: Content | undefined;
+}
+
+/** What a proof's file repeats of an item. */
+export interface Shown {
   encoded: Buffer;
   path: Buffer;
   place: Buffer;
@@ -119,7 +123,8 @@ export function certified(trust: Trust, then: readonly Cluster[], proof: Buffer)
     for (const { echo, sight, item, content, encoded, path } of leaves) {
       const request = `${shard} ${(echo ?? item)?.op} ${session}`;
       if (echo) echoes.push({ shard, request, answer: echo.answer, tag: echo.tag });
-      if (sight) sights.push({ ...sight, shard, index: batch.header.index });
+      if (sight)
+        sights.push({ ...sight, shard, index: batch.header.index, encoded, path, place: place.encoded, batch });
       if (item) entries.push({ shard, request, item, content, encoded, path, place: place.encoded, batch });
     }
   }

@@ -85,8 +85,12 @@ class Checked:
         return {claim.name: record for claim, record in zip(self.form.claims, records)}
 
     def proof_file(self) -> bytes:
-        """Returns what `lockledger verify` checks: the grants, and the ends of a call that is done."""
+        """Returns what `lockledger verify` checks: a peek's sight, or the grants and the ends of a call that is done."""
         cluster, entries = self._trust.files[0], []
+        if self._sight:
+            shown, place = self._sight.with_path, self._sight.place
+            batch = place.header.signed + bytes(64) + place.certificate
+            return b"".join([b"lockledger/2/peek\n", cluster.id, shown, place.encoded, batch])
         for at, grant in sorted(self._grants.items()):
             value, end = self.result.writes.get(at, grant.entry.value), self._ends.get(at)
             optional = b"\0" if value is None else b"\1" + counted(value)

@@ -81,6 +81,8 @@ class Sight(NamedTuple):
     version: int
     home: bytes
     value: bytes | None
+    with_path: bytes  # its encoding, and that of its path
+    place: Place
 
 
 def certified(trust: Trust, then: list[Cluster], proof: bytes) -> tuple[list[Echo], list[Sight], list[Seen]]:
@@ -107,8 +109,8 @@ def certified(trust: Trust, then: list[Cluster], proof: bytes) -> tuple[list[Ech
             elif r.peek() == 5:
                 _, tag, version, home = r.take(9), r.take(16), r.number(8), r.take(50 * r.number(1, 1))
                 head, (name, value) = r.since(start), _read_content(r)
-                sights.append(Sight(place.header, tag, version, home, value))
                 roots.add(r.climb_wide(hash_of(head, content_hash(name, value))))
+                sights.append(Sight(place.header, tag, version, home, value, r.since(start), place))
             else:
                 entry, leaf = _read_item(r)
                 item, start = r.since(start), r.at

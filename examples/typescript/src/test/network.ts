@@ -214,6 +214,18 @@ test("a batch keeps its order, and a large job is whole", limit, async (t) => {
   }
 });
 
+test("a peek's proof verifies offline", limit, async (t) => {
+  const profile = await enrolled();
+  await agent.apply([{ name: "peeked", text: "seen under proof" }]);
+  for (const by of [agent, through(t, profile, await serve(t))]) {
+    const { proof, ...read } = await by.peekWithProof("peeked");
+    assert.deepEqual(read, await by.peek("peeked"));
+    writeFileSync(join(profile, "proof"), proof);
+    const said = await run("verify", "--cluster", join(cluster, "cluster.json"), join(profile, "proof"));
+    assert.match(said, /Valid peek.*seen under proof/s);
+  }
+});
+
 test("a peek waits for no holder", limit, async (t) => {
   const names = Array.from({ length: 8 }, (_, n) => `peek/${n}`);
   for (const by of [agent, through(t, await enrolled(), await serve(t))]) {
