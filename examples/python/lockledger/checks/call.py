@@ -85,7 +85,7 @@ class Checked:
         return {claim.name: record for claim, record in zip(self.form.claims, records)}
 
     def proof_file(self) -> bytes:
-        """Returns what `lockledger verify` checks: a peek's sight, or the grants and the ends of a call that is done."""
+        """Returns what `lockledger verify` checks: a peek's sight, or the grants and a finished call's ends."""
         cluster, entries = self._trust.files[0], []
         if self._sight:
             shown, place = self._sight.with_path, self._sight.place
