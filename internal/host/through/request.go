@@ -25,10 +25,11 @@ import (
 type Request struct {
 	verify.Call
 
-	until  atomic.Int64  // see Until
-	runBy  time.Duration // as in session.Request
-	agents *Agents
-	call   *call
+	until    atomic.Int64  // see Until
+	renewing atomic.Bool   // a renewal has been sent since the last promise
+	runBy    time.Duration // as in session.Request
+	agents   *Agents
+	call     *call
 }
 
 // A call that has moved so often, with ever longer pauses, has waited for about as long as a session would.

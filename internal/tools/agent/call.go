@@ -24,6 +24,7 @@ var unwaited = started.Calls.(interface {
 	Ready(*lockledger.Grant) bool
 	GrantOf(*lockledger.Result) *lockledger.Grant
 	Remaining(*lockledger.Grant, time.Duration) time.Duration
+	Behind(*lockledger.Client, uint16) time.Duration
 	Member(*lockledger.Client) *cluster.Member
 })
 
