@@ -32,7 +32,7 @@ To tell starvation from a hang, we ran the first of them and `TestABatchKeepsIts
 
 So each is a long chain of rounds under one deadline, and runs out of it while it still advances, once a round takes about a tenth of a second. No run hung. Both are unchanged, since CI gives them cores of their own.
 
-`TestAddAndDeleteCommands` and `TestAnAgentServesNoCallerBeyondItsCredential` had each failed once beside five reproductions and a build. Their output was not kept, so we starved them on one core.
+`TestAddAndDeleteCommands` and `TestAnAgentServesNoCallerBeyondItsCredential` had each failed once beside five reproductions and a build. We no longer had their output, so we starved them on one core.
 
 | clusters on that core | the first | the second |
 |---|---|---|

@@ -30,6 +30,9 @@ func (c *checker) places() {
 			if c.behindAgents(u.Op) && (!c.hidden() || c.staged("lies")) { // it may have moved, and joined the queue again
 				continue
 			}
+			if u.Kind == "apply" && c.across(u.Op) && (!c.hidden() || c.victim(u.Op)) { // it asks again by itself if it loses its lease
+				continue
+			}
 			later, queued := answered[queue{u.Client, shardOf(name, c.shards)}], inf
 			for i := sort.Search(len(later), func(i int) bool { return later[i].Call > u.Call+200*ms }); i < len(later) && later[i].Call < min(queued, u.Got); i++ {
 				queued = min(queued, later[i].Got)
