@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/host/patient"
 	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/verify"
 	"github.com/lockledger/lockledger/internal/tools/local"
@@ -110,4 +111,27 @@ func TestReadersOfAllTheBooksDeadlockWithNoTransferToAFeeAccount(t *testing.T) {
 		calls.Wait()
 		b.has(fees, "30")
 	})
+}
+
+// The agent's calls are patient. One may still get an unknown outcome if its home is slow just then, so it has until the test's deadline.
+func TestAPatientApplyThatGivesUpAtAFeeAccountLearnsThatItWroteNothing(t *testing.T) {
+	t.Parallel()
+	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Shards: 2, Agents: new(0)})
+	fees := b.on(1, "fees")
+	holder := b.hold(lockledger.Exclusive(fees))
+	var first sync.WaitGroup
+	first.Go(func() { b.apply(nil, lockledger.Add(b.on(0, "first"), -1), lockledger.Add(fees, 1)) })
+	b.awaitWaiterOn(fees)
+	err := lockledger.ErrUnknownOutcome
+	for n := 0; errors.Is(err, lockledger.ErrUnknownOutcome) && b.ctx.Err() == nil; n++ {
+		ctx, cancel := context.WithCancel(new(patient.Call).In(b.ctx))
+		time.AfterFunc(200*time.Millisecond, cancel)
+		_, err = b.Apply(ctx, lockledger.Add(b.on(0, fmt.Sprint(n)), -1).AtLeast(0), lockledger.Add(fees, 1))
+	}
+	if !errors.Is(err, context.Canceled) {
+		t.Errorf("it gives %v", err)
+	}
+	b.check(holder.Release(b.ctx))
+	first.Wait()
+	b.has(fees, "1")
 }

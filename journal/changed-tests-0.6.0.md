@@ -76,3 +76,4 @@ A test that is wrong may be replaced only by one as strict, and someone who did 
 | Two tests of the dashboard's text | They expect 2m1s for a count of 122 s, where they expected 2m2s. | Right, since [the count can be a second too high](bugs/dashboard-overstates-a-wait.md), and the page says "at least". They are as exact. |
 | `TestTheLogIsCompressed` | It is now `TestTheLogAndTheStatesAreCompressed`, and covers the states too. | As strict. |
 | The four scenarios about a post that gives way, `TestOnlyALentPinHearsThatItIsWantedAndOnlyOnce`, `TestAJobGivesWayOnlySoOften`, `TestAPostLeavesToAnOrdinaryTransferWhatItCannotFinish` and six mutants | Replaced, since [no post gives way or starts again](credits-across-shards.md). The other tests of posts have the highest shard as their home, which is now the only choice. | Stricter. They allowed a job to lose its place. Six new scenarios and six mutants demand that it keeps it. |
+| The vector "the shard that it only read let go early" | Its job is refused, which [needs no moment](credits-across-shards.md#five-more-ways-to-lose-a-place), so its proof now holds. A new vector demands every end. | **The check is narrower,** for a reason that the page gives. A job that is done keeps it, in `TestAnApplyThatOnlyReadsARecordIsDoneOnlyIfItHeldAllAtOneMoment`, and so do the vectors of a `Get`. |

@@ -1,7 +1,7 @@
 # A fee account that several shards credit
 
-Transfers in two shards that all credited one fee account ran at 330 a second. They now run at 57,000 with the same 2,000 workers, and at over 100,000 with 25,000. The target was 15,000.
-Programs gain unchanged. The rules are in [models/posts](../models/posts/rules.md).
+Transfers in two shards that all credited one fee account ran at 330 a second. They now run at over 50,000 with the same 2,000 workers, **if the account is in the last shard**. The target was 15,000.
+In any other shard it gets the old rate. We had it fast there too, and gave that up because [it cost a promise](#the-order-of-the-locks). The rules are in [models/posts](../models/posts/rules.md).
 
 ## The problem
 
@@ -15,7 +15,7 @@ So it was an acquire and a commit, and the fee account passed once in two rounds
 | A part of the account for each shard | Every reader and every debit must know the parts. |
 | No ticket: the home's commit sends the amount on afterwards | A `Get` just after the acknowledgement would miss it. A credit that overflows could no longer be refused. |
 | A third mode of lock, which credits share | It was modelled and not built. See below. |
-| **The busy record's shard decides, and takes its locks last** | Chosen. |
+| **The highest shard decides, and takes its locks last** | Chosen. |
 
 ### The lock that credits share
 
@@ -33,7 +33,7 @@ It has one advantage: a job could credit busy accounts in several shards at once
 
 The old design took for granted that the lowest shard decides. But one shard of a transfer need hold no lock at all, if it is asked last and decides in the same step.
 
-1. The client **opens** the home in the busy record's shard. That request has no ticket, and is there for the pins to name.
+1. The client **opens** the home in the job's highest shard, which has the busy record. That request has no ticket, and is there for the pins to name.
 2. In the same round it pins the other shards' records, and works out their writes.
 3. It sends the home a **post**, which is an ordinary `Apply` with those writes attached. If the home's conditions hold, the same step decides the transfer.
 
@@ -44,37 +44,82 @@ We first meant to leave the open out, and have the pins name a number that the p
 All three work unchanged on a request without tickets, and each would have needed a new rule otherwise.
 
 A home may now be a higher shard than its pins. Nine places had assumed the opposite without a need: the restating of orphans, the pool for remembered commits and its queue, the checkpoint, `List`, two parts of `history` and two of the book.
-Only a reservation still needs a lower home, so a job that must reserve locks in order.
+Only a reservation of room still needs a lower home, so a job with long values locks as before.
 
-## Deadlocks
+## The order of the locks
 
-Requests cannot deadlock because each waits only while it holds nothing in a higher shard. A post breaks that rule: a reader can hold the fee account and wait for a pin, whose post waits for the reader.
+Requests cannot deadlock because each waits only while it holds nothing in a higher shard. And a request that waits keeps its place. A post to the highest shard keeps both rules as they stand.
+
+### A home in any shard, which we built and removed
+
+At first the home was the busy record's shard, whichever that was. That breaks the order: a reader can hold the fee account and wait for a pin in a higher shard, whose post waits for the reader.
 
 | idea | why not, or why |
 |---|---|
 | A post never waits, and a busy one falls back on the old way. | The first fallback holds the account for two rounds, which makes every other post fall back too. |
 | A post that has waited for some time is withdrawn. | Each real deadlock then stops the account for that time, and a long honest wait costs every post its place. |
 | A post keeps its ticket and gives back only its pins. | At its turn it holds the account while it takes them again. |
-| **The pins above the home are lent. A job that waits while one is wanted gives way, and starts again.** | Chosen. It needs no timer, and only jobs that somebody waits for lose their place. After two such losses a job locks in order, so none starves. |
+| **The pins above the home are lent. A job that waits while one is wanted gives way, and starts again.** | Built. It needs no timer, and only jobs that somebody waits for lose their place. After two such losses a job locks in order, so none starves. |
 
 **The first version of that rule was wrong,** though it was safe. Any waiter made a pin wanted. Two transfers of one payer then gave way to each other in turn, until both locked in order and held the fee account.
 That made more posts wait, and so kept itself going. Runs fell into this state by chance or after any hold, and stayed at 10,000 to 19,000 a second with a median of 110 to 190 ms.
 
-Now a lent pin does not make another with the same home wanted, since it holds nothing that their posts could wait for. The model showed what that needs besides.
+In the second version a lent pin did not make another with the same home wanted, since it holds nothing that their posts could wait for. The model showed what that needs besides.
 A pin that is wanted must make those ahead of it so, and a job must also give way if it waits for a later pin.
+
+That was fast, and we wrote its price into the promises as an exception: such a job could lose its place twice. That was the wrong trade for a service whose point is the order of its receipts.
+The code is at 7340b564. Removing it took out a verb, a state of every pin, and four of the model's nine safeguards.
+
+### Why no patch keeps both
+
+Say a job waits for its payer in shard 1, and has yet to ask for the fee account in shard 0. A later `Acquire` takes the account, and queues behind the job for the payer.
+Each is now ahead of the other in one queue, so one of them must lose its place. The job can avoid that only by having its place at the account *before* it waits for the payer.
+
+| idea | why not |
+|---|---|
+| Only try the higher pins, and lock in order if one is busy or the post has to wait. | It keeps the promise, but it is the first idea above: one fallback makes all the others fall back. |
+| The open takes a place that posts share, and other requests wait for it. | Their tickets would be drawn before the posts', which then pass them, and that is what convicts a leader. Or they wait without a ticket, and so without a receipt. |
+| The job draws its real ticket at the account, tries the higher pins, and attaches its post to the ticket while that waits. | This is the one that could work. But behind a real holder every job must give its pins back, and all must take them again together or the queue drains at the old rate. That needs two new operations and a new signal, and was not built. |
+| The owner chooses the order of the shards. | Clients with the old order and the new one could deadlock during the change. |
+| **Only the highest shard can be a post's home, and a tag puts the account there.** | Chosen. |
+
+A shard is the hash of a tag modulo the number of shards. So we searched for a tag whose hash is one less than a multiple of every number up to 22. `{last-8452112}` is the first, and needs no change to any format.
+A program gains unchanged only if its account happens to be in the last shard.
+
+### Five more ways to lose a place
+
+Giving way was the only one that we had admitted. Reading every path on which a post starts again found these. Each now has a test, and all but the last a mutant.
+
+| when | it used to | it now |
+|---|---|---|
+| An outage outlasts the lease while the post waits. | be withdrawn, as a holder would be | stays. Nobody relies on its lease, since the rules judge the pins when it runs. |
+| The home is slow to answer the open. | give back the first pin, as if that were a try | keeps it. And a client makes no silent shard a home. |
+| A pinned record holds no number, or its shard was full. | start again in order | posts with a stop, since a condition at home may come first. A reservation of one byte asks whether the shard has reopened. |
+| The home has no room to remember the commit at its turn. | be refused, and queue again | has taken that room when it joined the queue. |
+| It is refused behind an agent, and has an id. | run again under held locks, when it might even succeed | saves the refusal at once. |
+
+The last needed a change to the workers' checks. They believed a job that leaves a record unwritten only if all its locks were held at one moment, which a post cannot show.
+That matters when a job is done, since its values must go together. But a refusal rests on one record, whose grant is certified for this very call. At that grant the job would have been refused, whatever the others held.
+The workers already believed a refusal without an id on just that evidence. They still demand every ticket's end, so the id is shown to be saved and nothing else.
+
+Whatever a post could not finish is now known from the steps alone, and such a job locks in order from its start.
+
+### A race
 
 The race detector found one fault that the simulator could not: a pin read its home's last batch without the request's lock. That was safe while a home always ended before its pins were told, which an open need not.
 
 ## Which record is busy
 
 No name says so, and asking programs to mark it would have left the unchanged ones slow. Each client counts the names in its own `Apply` calls across shards, in 1,024 places that halve every 1,024 jobs.
-A record is busy once two of those calls name it at once, or one has waited in its shard. The busy record that is named most gives the home.
+A record is busy once two of those calls name it at once, or one has waited in its shard. A job posts if the busy record that it names most is in its highest shard.
 
 - **Waiting alone is too late a sign.** 25,000 workers would all be in the queue before the first had heard, and that queue takes over a minute. Two calls at once show it before either is sent.
-- **Two busy records in different shards must not be chosen between.** At first clients differed on the home, each pinned the other's, and hardly any job ended. Now one must be named twice as often as the other, or the job locks in order.
+- **A busy record in a lower shard is better held as a home than as a pin,** which lasts a round longer. So the one in the highest shard must be named twice as often, or the job locks as before.
 - A waiter could give up its place to become a post, which would help a crowd's first calls. We kept the promise of the place.
 
 ## Measured
+
+### With a home in any shard
 
 These are from 32 cores, with five witnesses and two shards unless said otherwise. The host took at most a quarter of a core, except where marked. "Before" is the same build with posts switched off, run in turn with it.
 
@@ -90,11 +135,11 @@ These are from 32 cores, with five witnesses and two shards unless said otherwis
 
 Flat out the p99 is 2.4 s. We take that to be the busiest payers, each of whom still passes once in two or three rounds, but did not trace it.
 
-With the present rule the first row gave 57,400 and 58,500, and 54,000 while the host took 1.5 cores. The other rows were not run again.
+With the second rule the first row gave 57,400 and 58,500, and 54,000 while the host took 1.5 cores. The other rows were not run again.
 
 `BenchmarkFeeAccount` has 2,000 workers, and gives each transfer a `Once` id. These are single runs of 3 s, in transfers a second, with the median and p99 in ms. A star says that the host took a core.
 
-| case | the first rule for giving way | the present rule |
+| case | the first rule for giving way | the second |
 |---|---|---|
 | one shard | 115,000 (17, 33) | |
 | the account in the higher shard, so nothing is lent | 57,000 (35, 56) | |
@@ -115,7 +160,7 @@ With the present rule the first row gave 57,400 and 58,500, and 54,000 while the
 One shard is the limit, since every job passes through the account's. The calls beside the transfers had a p99 of 150 to 205 ms, which includes the cold start.
 A worker that is killed was not timed. The simulator kills one at every moment of a post.
 
-`BenchmarkPostsAfterAHold` shows the first rule's slow state in simulated time, with 400 workers among 20,000 payers:
+`BenchmarkPostsAfterAHold`, which went with those rules, showed the first rule's slow state in simulated time, with 400 workers among 20,000 payers:
 
 | rule | transfers a second before one hold of 100 ms | from 0.5 to 1.5 s after it | jobs that gave way |
 |---|---|---|---|
@@ -136,7 +181,6 @@ What is left has no large part: the feed's open legs and their list at the head 
 
 ## What stands in the way
 
-- **Two busy records in different shards** get the old rate. Only the lock that credits share would help. The manual says to give them one tag.
-- **A refusal behind an agent** holds the account for two rounds, if the job has an id. The worker believes a saved refusal only if all its locks were held at one moment, and we did not weaken that check.
-- **A client's first call** does too, so a crowd of N new clients needs N / 330 seconds.
-- **The first byte of an operation has no verb left.** The next one needs a second byte.
+- **A busy record below a job's highest shard** gets the old rate, and so do two in different shards. The manual says to give them all the last shard's tag. The third idea under [why no patch keeps both](#why-no-patch-keeps-both) would help one of them.
+- **A client's first call** holds the account for two rounds, so a crowd of N new clients needs N / 330 seconds.
+- **A post that waits when its home fails** keeps its lower records until that is back, as a commit does. It may have run.

@@ -2,7 +2,6 @@ package span
 
 import (
 	"hash/crc32"
-	"math"
 	"slices"
 	"sync"
 
@@ -91,10 +90,8 @@ func MayPost(shardOf func([]byte) uint16, apply *session.Request) (last uint16, 
 	if len(changes) > mostPostedRecords || bytes > mostPostedBytes {
 		return 0, false
 	}
-	// A worker behind an agent believes a job that leaves a record unwritten only if all its locks were held at once.
-	if apply.Trail != nil && slices.ContainsFunc(changes, func(k wire.Change) bool {
-		return k.Action == wire.Delete || ids > 0 && k.Action != wire.Spend && (k.IfExists || k.IfVersion || k.Floor != math.MinInt64)
-	}) {
+	// A worker behind an agent believes that a job is done with a record unwritten only if all its locks were held at once.
+	if apply.Trail != nil && slices.ContainsFunc(changes, func(k wire.Change) bool { return k.Action == wire.Delete }) {
 		return 0, false
 	}
 	var idsAtLast int

@@ -133,14 +133,17 @@ func (p *post) ran() {
 	for _, l := range r.legs {
 		l.writes = nil
 	}
-	switch {
+	saved := len(j.Writes) == 0 || r.places[j.Writes[0].Claim].leg == 0 // the refusal, if there is one to save
+	switch gone := r.lost || r.call.left || !r.legs[0].open; {
 	case j.Verdict == job.Done:
 		r.undecided(p.full)
-	case len(j.Writes) == 0 || r.places[j.Writes[0].Claim].leg == 0: // the post has saved the refusal, if there is one to save
+	case len(j.Writes) == 0 || saved && (r.trail == nil || gone):
 		r.answered = true
 		r.undecided(nil)
-	case r.lost || r.call.left || !r.legs[0].open:
+	case gone:
 		r.undecided(session.ErrLost)
+	case saved: // only a commit leaves the entries that show a worker behind an agent that the pins wrote nothing
+		r.prepare(nil)
 	default:
 		r.prepare(j.Writes)
 	}

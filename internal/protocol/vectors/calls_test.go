@@ -476,7 +476,8 @@ func (all *calls) ofMoments() {
 	grants := []clipped{near, near, far}
 	nearEnd = clip(0, closing(id, memo), closing(b, nil), atMoment(refused, grants, 0, wire.Write{Value: memo}))
 	all.add("an Apply in two shards that writes only its id", refused, near, far, nearEnd, clip(1, closing(c, nil), atMoment(refused, grants, 0))).grants(id, b, c).Verdict = job.BelowFloor
-	all.add("the shard that it only read let go early", refused, near, far, nearEnd, clip(1, closing(c, nil))).answers(verify.Unproved)
+	all.add("a refusal needs no moment", refused, near, far, nearEnd, clip(1, closing(c, nil))).grants(id, b, c).Verdict = job.BelowFloor
+	all.add("but it needs every end", refused, near, far, nearEnd).answers(verify.Unproved)
 	all.add("its home refuses the commit", refused, near, far, clip(0, atMoment(refused, grants, wire.Denied, wire.Write{Value: memo}))).answers(wire.Denied)
 
 	post, paid := paying(30, payee), []byte("70")

@@ -109,6 +109,7 @@ func (c *Call) Check(t *Trust, proof []byte) (wire.Answer, error) {
 
 // judgeJob says whether a granted Get or Apply has ended with these writes. Across shards, one that only
 // reads some record must have held all its locks at one moment, or that value need not go with the others.
+// A refusal rests on one record's value alone, so it needs no such moment.
 func (c *Call) judgeJob(writes []wire.Write) wire.Answer {
 	nonce := c.Nonce
 	if c.Spans() {
@@ -118,7 +119,7 @@ func (c *Call) judgeJob(writes []wire.Write) wire.Answer {
 		return c.commitRefusal(nonce, writes)
 	}
 	for n := range c.legs {
-		if c.Spans() && len(writes) < len(c.Claims) && !c.heldUntil(&c.legs[n], nonce, writes) {
+		if c.Spans() && len(writes) < len(c.Claims) && !c.Result.Verdict.Refused() && !c.heldUntil(&c.legs[n], nonce, writes) {
 			return Unproved
 		}
 	}

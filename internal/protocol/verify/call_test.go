@@ -102,6 +102,25 @@ func TestAGetAcrossShardsIsProvedOnlyIfItsValuesAreOfOneMoment(t *testing.T) {
 	}
 }
 
+func TestAnApplyThatOnlyReadsARecordIsDoneOnlyIfItHeldAllAtOneMoment(t *testing.T) {
+	asked := wire.Nonce{1}
+	account, absent := lt.Acquire(1, lock.Exclusive, nameIn(0, "account")), lt.Acquire(1, lock.Exclusive, nameIn(1, "hold"))
+	for _, lies := range []bool{false, true} {
+		shards, trust := agentInTwoShards(t)
+		first, second := shards[0].do(asked, account), shards[1].do(asked, absent)
+		moment := momentOf(t, asked, first, second)
+		ends := shards[0].do(moment, lt.Commit(1, "5"))
+		if lies {
+			moment = asked
+		}
+		plan := &wire.Plan{Changes: []wire.Change{{Action: wire.Add, Amount: 5}, {Action: wire.Delete}}}
+		call := verify.Call{Op: wire.Op{Verb: wire.Apply, Nonce: asked, Claims: slices.Concat(account.Claims, absent.Claims), Plan: plan}}
+		if answer, err := call.Check(trust, slices.Concat(first, second, ends, shards[1].do(moment, lt.Commit(1)))); err != nil || (answer == wire.Done) == lies {
+			t.Errorf("the agent lies: %v. The proof shows %d, %v", lies, answer, err)
+		}
+	}
+}
+
 func TestACommitIsProvedOnlyIfWhatItReadWasHeldUntilThen(t *testing.T) {
 	asked, committed := wire.Nonce{1}, wire.Nonce{2}
 	account, limit := lt.Acquire(1, lock.Exclusive, nameIn(0, "account")), lt.Acquire(1, lock.Shared, nameIn(1, "limit"))

@@ -258,6 +258,7 @@ export class Checked {
     const moment = sha256(this.nonce, Buffer.concat(certificates)).subarray(0, 16);
     const answer = this.#judge(moment, writes);
     if (answer !== answers.done || writes.size === this.#tickets.length) return answer;
+    if (this.result.verdict !== answers.done) return answer; // a refusal rests on one record's value alone
     return this.#legs.every((leg) => this.#commitAnswer(leg, moment, writes) === 0) ? answer : answers.unproved;
   }
 

@@ -297,7 +297,7 @@ public final class Checked {
     return aboutIds.findFirst().or(refusals::findFirst).orElse(UNPROVED);
   }
 
-  /** Across shards, a Get or an Apply that only reads some record must have held all its locks at one moment. */
+  /** Across shards, a Get or an Apply that only reads some record must have held all its locks at one moment, unless it is refused. */
   private int judgeJob(Map<Integer, Bytes> writes) {
     if (!spansShards()) {
       return judge(nonce, writes);
@@ -305,7 +305,7 @@ public final class Checked {
     List<Bytes> certificates = Arrays.stream(grants).map(grant -> grant.place().certificate()).toList();
     Bytes moment = Bytes.hash(nonce, join(certificates)).slice(0, 16); // nobody knew it before all were certified
     int answer = judge(moment, writes);
-    if (answer != DONE || writes.size() == claims.size()) {
+    if (answer != DONE || writes.size() == claims.size() || plan != null && plan.verdict() != Plan.DONE) {
       return answer;
     }
     return legs.keySet().stream().allMatch(shard -> commitAnswer(shard, moment, writes) == 0) ? DONE : UNPROVED;

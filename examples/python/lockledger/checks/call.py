@@ -178,15 +178,18 @@ class Checked:
         return (about_ids + refusals + [UNPROVED])[0]
 
     def _judge_job(self, writes: Writes) -> int:
-        """Across shards, a Get or an Apply that only reads some record must have held all its locks at one moment."""
+        """Across shards, a Get or an Apply that only reads some record must have held all its locks at one moment.
+
+        A refusal rests on one record's value alone, so it needs no such moment.
+        """
         if not self.spans_shards():
             return self._judge(self.nonce, writes)
         # Nobody could know this before every grant was certified.
         moment = hash_of(self.nonce, *(grant.place.certificate for _, grant in sorted(self._grants.items())))[:16]
         answer, reads = self._judge(moment, writes), len(writes) < len(self.form.claims)
-        if answer == DONE and reads and any(self._commit_answer(shard, moment, writes) != 0 for shard in self._legs):
-            return UNPROVED
-        return answer
+        if answer != DONE or not reads or self.result.verdict != DONE:
+            return answer
+        return DONE if all(self._commit_answer(shard, moment, writes) == 0 for shard in self._legs) else UNPROVED
 
     def _judge(self, nonce: bytes, writes: Writes) -> int:
         if all(self._ends_with(at, writes) for at in range(len(self.form.claims))):
