@@ -160,6 +160,7 @@ func BenchmarkNetting(outer *testing.B) {
 					}
 					over.Store(true)
 					reading.Wait()
+					t.ReportMetric(waits[0], "ms-by-the-first") // which makes the records, in new memory
 					slices.Sort(waits)
 					t.ReportMetric(waits[len(waits)/2], "ms-held-up")
 					t.ReportMetric(waits[len(waits)-1], "ms-at-worst")

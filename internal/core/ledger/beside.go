@@ -3,6 +3,7 @@ package ledger
 import (
 	"unsafe"
 
+	"github.com/lockledger/lockledger/internal/base/hugepage"
 	"github.com/lockledger/lockledger/internal/base/sig"
 )
 
@@ -61,6 +62,26 @@ func (t *table) fetchWhole(records []*record) (sum byte) {
 	return sum
 }
 
+// bring has other cores bring in the memory that so many new records will get.
+func (t *table) bring(records int) {
+	for s, left := t.slots, records-len(t.free); left > 0; {
+		run, i := t.runFor(s)
+		size := recordSize + int(run.room)
+		n := min(left, (len(run.bytes)-mostRoom)/size-i)
+		hugepage.Bring(run.bytes[i*size:][:n*size])
+		s, left = s+slot(n), left-n
+	}
+}
+
+// runFor is place for a slot that may be the first of a new run.
+func (t *table) runFor(s slot) (_ *run, i int) {
+	n, i := s.place()
+	if n == len(t.runs) {
+		t.addRun(min(int(s)+shortestRun, longestRun))
+	}
+	return &t.runs[n], i
+}
+
 // addRun has other cores bring in a long run, since a first write to each of its pages would stop a batch.
 func (t *table) addRun(records int) {
 	if !t.outline { // whose values must never seem to fit
@@ -73,7 +94,7 @@ func (t *table) addRun(records int) {
 func (t *table) sample() (sample []*record) {
 	const most = 255 // odd, so that names which take turns are all among them
 	for n := range uint64(most) {
-		if at := slot(n * uint64(t.slots-1) / most); len(t.runs) > 0 && t.at(at).counted {
+		if at := slot(n * uint64(t.slots-1) / most); t.slots > 0 && len(t.runs) > 0 && t.at(at).counted {
 			sample = append(sample, t.at(at))
 		}
 	}

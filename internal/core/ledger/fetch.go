@@ -60,6 +60,9 @@ func (l *Ledger) fetchGroup() {
 		}
 	}
 	if absent -= len(a.valued); absent > 0 {
+		if absent > wide {
+			l.table.bring(absent)
+		}
 		sum += l.table.fetchFree(absent)
 		l.hashBlanks(absent)
 	}

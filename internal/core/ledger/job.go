@@ -216,7 +216,10 @@ func (l *Ledger) peek(name []byte, hash hashed) job.State {
 // pass runs a job whose records are free.
 func (l *Ledger) pass(s *session, op *wire.Op, hashes []hashed) wire.Answer {
 	var writes []wire.Write
-	if op.Verb == wire.Apply {
+	if op.Verb != wire.Apply {
+		l.reserveSteps(s, len(op.Claims), 0)
+	} else {
+		l.reserveSteps(s, len(op.Claims), len(op.Claims)) // first, so that the memory comes while the plan runs
 		state := func(i int) job.State { return l.peek(op.Claims[i].Name, hashes[i]) }
 		if refusal := l.runPlan(s, op.Plan, state); refusal != 0 {
 			return refusal
@@ -227,7 +230,6 @@ func (l *Ledger) pass(s *session, op *wire.Op, hashes []hashed) wire.Answer {
 		}
 		l.post(s, op.Plan)
 	}
-	l.reserveSteps(s, len(op.Claims), len(writes))
 	for i, wanted := range op.Claims {
 		r := l.table.need(wanted.Name, &hashes[i])
 		switch step := (wire.AloneStep{Kind: lock.Read, Mode: wanted.Mode, Op: op.Number, Claim: uint16(i)}); {

@@ -172,3 +172,24 @@ func TestRecordsGetNoRoomThatMostWouldWaste(t *testing.T) {
 		}
 	}
 }
+
+func TestRunsThatAreBroughtEarlyServeTheirRecords(t *testing.T) {
+	var table table
+	table.init()
+	name := func(n int) []byte { return fmt.Append(nil, n) }
+	hash := func(n int) hashed { return hashed{hash: uint64(n) * 0x9e3779b97f4a7c15} }
+	for n := range 4 * shortestRun {
+		if n%shortestRun == 0 {
+			table.bring(3 * shortestRun)
+		}
+		table.setValue(table.at(table.ensure(name(n), hash(n))), name(-n))
+	}
+	for n := range 4 * shortestRun {
+		if r := table.find(name(n), hash(n)); r == nil || !bytes.Equal(table.value(r), name(-n)) {
+			t.Fatalf("record %d is missing, or has another value", n)
+		}
+	}
+	if len(table.runs) != 3 {
+		t.Errorf("room for %d records takes %d runs", 6*shortestRun, len(table.runs))
+	}
+}
