@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/tools/local"
 )
 
@@ -30,6 +31,7 @@ type feeCase struct {
 	agent   bool
 	refused float64 // the share of transfers
 	second  bool    // each also pays a fee in another shard
+	tagged  bool    // both have the last shard's tag instead
 	each    time.Duration
 	beside  func(*feeRun) error // is called that often, and need not have returned before the next
 	halfway func(*feeRun)
@@ -47,6 +49,7 @@ var feeCases = []feeCase{
 	{name: "agent", shards: 2, agent: true},
 	{name: "agent and 1% refused", shards: 2, agent: true, refused: 0.01},
 	{name: "two fee accounts apart", shards: 2, second: true},
+	{name: "two fee accounts with the tag", shards: 2, second: true, tagged: true},
 	{name: "a client closed", shards: 2, halfway: func(r *feeRun) { r.clients[0].Close() }},
 	{name: "its leader killed", shards: 2, halfway: func(r *feeRun) { r.cluster.Node("coordinator-0").Kill() }},
 	{name: "four shards", shards: 4},
@@ -63,6 +66,9 @@ func BenchmarkFeeAccount(b *testing.B) {
 			}
 			r := &feeRun{bank: newBank(b, o), feeCase: c}
 			r.agents, r.fees, r.otherFees = r.cluster.AgentAddresses(), r.on(c.shards-1-c.below, "fees"), r.on(0, "tax")
+			if c.tagged {
+				r.fees, r.otherFees = cluster.LastShardTag+"/fees", cluster.LastShardTag+"/tax"
+			}
 			r.run()
 			r.report(b)
 		})

@@ -110,7 +110,7 @@ The race detector found one fault that the simulator could not: a pin read its h
 
 ## Which record is busy
 
-No name says so, and asking programs to mark it would have left the unchanged ones slow. Each client counts the names in its own `Apply` calls across shards, in 1,024 places that halve every 1,024 jobs.
+One with the last shard's tag is. Others do not say so, and each client counts the names in its own `Apply` calls across shards, in 1,024 places that halve every 1,024 jobs.
 A record is busy once two of those calls name it at once, or one has waited in its shard. A job posts if the busy record that it names most is in its highest shard.
 
 - **Waiting alone is too late a sign.** 25,000 workers would all be in the queue before the first had heard, and that queue takes over a minute. Two calls at once show it before either is sent.
@@ -182,5 +182,5 @@ What is left has no large part: the feed's open legs and their list at the head 
 ## What stands in the way
 
 - **A busy record below a job's highest shard** gets the old rate, and so do two in different shards. The manual says to give them all the last shard's tag. The third idea under [why no patch keeps both](#why-no-patch-keeps-both) would help one of them.
-- **A client's first call** holds the account for two rounds, so a crowd of N new clients needs N / 330 seconds.
+- **Without the tag, a client's first call** holds the account for two rounds, so a crowd of N new clients needs N / 330 seconds.
 - **A post that waits when its home fails** keeps its lower records until that is back, as a commit does. It may have run.

@@ -11,4 +11,7 @@ That fails `TestATransferAcrossShardsTakesTwoRounds`, which is a promise too, so
 
 Keeping both would need a try to ask the holder's home before it answers "busy". That is a new exchange between shards, and was not tried.
 
+**Dropped on paper.** A peek now makes that exchange, so a busy try could peek and then try again. But a try that is rightly busy would take three rounds in place of one.
+It would also wait for the witnesses if the committing worker had died, and for a dead home, which is [a bug that we have fixed](try-waits-for-dead-shard.md). Today's answer is at least true: the lock is held.
+
 **Test.** `TestACommitAcrossShardsFreesItsLocksBeforeItReturns`, which is expected to fail.

@@ -3,6 +3,7 @@
 Found by an independent review of what the journal and the manual admitted.
 
 **How it shows.** A worker that is killed just after it asked for records in a dead shard and a higher, healthy one leaves the latter locked until the outage ends.
+For an `Apply` that [posts](../credits-across-shards.md), the home is the highest shard, so it is a lower record that stays locked.
 
 **Cause.** Shards are asked at once, and only the home can say that a dead worker's pin is in no commit.
 

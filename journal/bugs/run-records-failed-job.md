@@ -11,4 +11,6 @@ So is a correct script that runs `sort file || fallback`, or a `grep` with no ma
 
 Knowing that the child was a filter would not help. We traced this script, and one that adds `wait $! || true` because its filter is optional. Their waits, statuses and exits were the same, line for line, since bash had reaped the filter before either asked.
 
+Since bash remembers the status, `run` could also ask it, by an exit trap that `BASH_ENV` installs. That was dropped on paper. A script's own trap replaces it, and it would fail the script with the optional filter, and one whose `diff <(a) <(b)` ends a writer early.
+
 Only the script can say that its filter matters, by `wait $!` after it. The manual shows that.

@@ -1,11 +1,13 @@
 package span
 
 import (
+	"bytes"
 	"hash/crc32"
 	"slices"
 	"sync"
 
 	"github.com/lockledger/lockledger/internal/core/session"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -49,15 +51,21 @@ type followed struct {
 }
 
 // Begin has a job post if its most used busy record stands out, and is in the highest of its shards. End must follow.
+// The last shard's tag is for busy records, so it needs no learning, in which each of a crowd's first calls would hold the record.
 func (h *Homes) Begin(shardOf func([]byte) uint16, apply *session.Request) Plan {
 	p, claims := Plan{homes: h}, apply.Op.Claims
 	last, mayPost := MayPost(shardOf, apply)
 	if !mayPost {
 		return p
 	}
-	ids := wire.IDs(claims)
-	p.followed = make([]followed, 0, len(claims)-ids)
-	for _, claim := range claims[ids:] {
+	p.Home, claims = last, claims[wire.IDs(claims):]
+	if p.Posts = slices.ContainsFunc(claims, func(c wire.Claim) bool {
+		return bytes.Contains(c.Name, []byte(cluster.LastShardTag)) && shardOf(c.Name) == last
+	}); p.Posts {
+		return p
+	}
+	p.followed = make([]followed, 0, len(claims))
+	for _, claim := range claims {
 		p.followed = append(p.followed, followed{name: crc32.ChecksumIEEE(claim.Name), shard: shardOf(claim.Name)})
 	}
 	h.mu.Lock()
@@ -75,7 +83,7 @@ func (h *Homes) Begin(shardOf func([]byte) uint16, apply *session.Request) Plan 
 		}
 	}
 	// A record that is about as busy would set the pace anyway, and a pin is held a round longer than a home's lock.
-	p.Posts, p.Home = atLast > 0 && below <= atLast/2, last
+	p.Posts = atLast > 0 && below <= atLast/2
 	return p
 }
 
@@ -83,11 +91,11 @@ func (h *Homes) Begin(shardOf func([]byte) uint16, apply *session.Request) Plan 
 // records hold, since one that had to start again would lose its places.
 func MayPost(shardOf func([]byte) uint16, apply *session.Request) (last uint16, _ bool) {
 	claims, changes := apply.Op.Claims, apply.Job.Plan.Changes
-	ids, bytes := wire.IDs(claims), 0
+	ids, size := wire.IDs(claims), 0
 	for i := range changes {
-		bytes += len(changes[i].Value)
+		size += len(changes[i].Value)
 	}
-	if len(changes) > mostPostedRecords || bytes > mostPostedBytes {
+	if len(changes) > mostPostedRecords || size > mostPostedBytes {
 		return 0, false
 	}
 	// A worker behind an agent believes that a job is done with a record unwritten only if all its locks were held at once.

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/lockledger/lockledger/internal/core/session"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -90,6 +91,15 @@ func TestAJobWhoseBusyRecordIsNotInItsHighestShardLocksInOrder(t *testing.T) {
 	}
 	if p := begin(&h, wire.OncePrefix+"b", "a-fees"); p.Posts {
 		t.Fatal("it posts to its id's shard")
+	}
+}
+
+func TestTheLastShardsTagMakesAFirstCallPost(t *testing.T) {
+	if p := begin(new(Homes), "a", "b"+cluster.LastShardTag); !p.Posts || p.Home != 1 {
+		t.Errorf("in its highest shard: %+v", p)
+	}
+	if p := begin(new(Homes), "b"+cluster.LastShardTag, "c"); p.Posts {
+		t.Errorf("in a cluster so large that the tag chooses another: %+v", p)
 	}
 }
 
