@@ -115,7 +115,11 @@ export class Stream {
     private readonly holdsByName: Map<string, Hold>,
   ) {
     this.#identity = route.identity?.();
-    socket.on("data", (data) => this.#read(data));
+    socket.on("data", (data) => {
+      socket.cork(); // a write to TLS can bring the next data at once, in the middle of these
+      this.#read(data);
+      socket.uncork();
+    });
     socket.on("error", (error: NodeJS.ErrnoException) => {
       const refused = !this.#greeted && /ALERT_.*CERTIFICATE/.test(error.code ?? "");
       this.#end(refused ? new AgentError("permission_denied", error.message) : error, refused);

@@ -2,10 +2,14 @@
 
 import assert from "node:assert/strict";
 import { getEventListeners, once } from "node:events";
+import type { Socket } from "node:net";
+import { Duplex } from "node:stream";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Agent, type Change, type Locks } from "../agent.js";
-import { kinds } from "../wire.js";
+import type { Route } from "../route.js";
+import { Stream } from "../stream.js";
+import { kinds, message, Request } from "../wire.js";
 import { relay, unchanged } from "./relay.js";
 import { agent, limit, put } from "./rig.js";
 
@@ -152,4 +156,35 @@ test("calls that wait for a lock keep no other back", limit, async () => {
   await agent.get(["not awaited"]);
   await grant.release();
   await Promise.all(reads);
+});
+
+test("data that a write brings at once, as with TLS, is read in its turn", limit, async (t) => {
+  const done = (number: number, body = "") => Buffer.from(message(kinds.Done, number, body), "latin1");
+  let onWrite: Buffer | undefined;
+  const socket = new Duplex({
+    read() {},
+    write(_data, _encoding, written) {
+      const data = onWrite;
+      onWrite = undefined;
+      if (data) {
+        this.emit("data", data);
+      }
+      written();
+    },
+  });
+  t.after(() => void socket.destroy(new Error("the test is over")));
+  const stream = new Stream(
+    Object.assign(socket, { ref() {}, unref() {} }) as Socket,
+    { token: "" } as Route,
+    new Map(),
+  );
+  const calls = Array.from({ length: 600 }, () => stream.submit(new Request("Get", { names: ["a"] }), undefined));
+  const answers = Promise.all(calls.slice(0, 2).map((call) => call.answer()));
+  socket.emit("data", done(1));
+  await sleep(0);
+  const [stamp, first] = [done(602), done(2, "its whole body")]; // the Stamp makes room for the last calls
+  onWrite = first.subarray(12);
+  socket.emit("data", Buffer.concat([stamp, first.subarray(0, 12)]));
+  socket.emit("data", done(3, "and the next one's"));
+  assert.deepEqual((await answers).map(String), ["its whole body", "and the next one's"]);
 });
