@@ -58,6 +58,8 @@ Now the oldest unsent request counts as failed once a queue stands and it has le
 With writes of 16 KB and 2 s, some seeds kept only 69% of the writes' peak. Writes that wait for credit take their locks after 750 ms, and their commits then queue. In order, each left just before its deadline, and for 3 s none was in time.
 While calls are failing, a commit with less than two rounds left is now taken back if others wait behind it. Its caller learns that nothing was written, where it used to get an unknown outcome.
 
+That weakened a promise of 0.5.0, so such a commit [now only lets others pass](overload-first-moments.md#late-commits).
+
 | 12 seeds of that case | share of the writes' peak |
 |---|---|
 | as it was | 69 to 131% |

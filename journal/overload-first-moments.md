@@ -1,0 +1,55 @@
+# An overload's first half second, a light load that failed, and late commits
+
+## The problem
+
+`TestOverloadKeepsItsGoodputAndEnds` served 216% of its fixed peak, so it hardly overloaded. Yet it had failed once, with 98.6% of a light load served where it wants 99.
+And the test of an overload's first moments asked for only 55% of the peak, where the target is 85.
+
+The figures below are from the simulator, whose thin links set the capacity. The commits "Try earlier refusals, fewer frames and fewer copies in an overload" and "Try the overload's new rules one by one" have the switches.
+
+## The light load
+
+The test's old peak was what 1,000 patient workers got. With 2,000, 4,000 and 8,000 of them the same links carry 20,000, 31,000 and 44,000 jobs a second, since fuller frames cost less. The test now offers three times the last.
+
+So why did a tenth of that ever fail? We guessed at too many small frames, and spaced them by the queue in three ways. That helped little. The cause was copies.
+A write is relayed to the witnesses with all unanswered frames before it, and the leader has sent those too. A rule already relayed each frame at once, so that the leader need not, but only in a session whose window was full. A light load gets there only by failing.
+The rule now also holds behind any lasting queue, if a write is more likely than not within a round.
+
+| 16 clients on links of 200 KB a second, 4,400 jobs a second, four seeds | served in the first half second | in the next two |
+|---|---|---|
+| as it was | 83 to 96% | 96 to 100% |
+| **with the wider rule** | 85 to 99% | 98 to 100%, and all in seven of eight |
+| that, and three frames in twice the time that one queues | 100% | 100% |
+
+The last row was not kept. It served less in an overload's first second, and would slow every client behind a short queue.
+A form without the full window's case lost a tenth in an overload of locks, whose queues are kept too short to last. A crowd is left out, since [relays are its limit](crowd-frames.md#what-stands-in-the-way).
+
+## The first half second
+
+Refusals began when the oldest unsent call had under two rounds left, which at three times the peak is after about 180 ms. Until then writes passed the reads, so all of them were sent, and they cost the most.
+
+- **The newest call shows it sooner.** Its wait is the line's length, in windows, times the round.
+- **Only 64 writes pass earlier reads.** That many are promised, so that a leader cannot keep writes in their client. The rest had passed for no reason.
+
+| share of the peak in the first half second | 4 clients, 3,000 records | 16 clients, writes of 400 bytes |
+|---|---|---|
+| as it was | 69 to 85 | 24 to 85 |
+| the newest call, once the window has been full for 50 ms | 83 to 92 | 35 to 93 |
+| the newest call at once | 83 to 92 | 81 to 112 |
+| **and only 64 writes pass** | 90 to 102 | 84 to 123 |
+
+Each cell has three to seven seeds. With 16 clients on 3,000 records it is 42 to 88, from 19 to 69: their 1,024 promised writes are alone too many for those locks.
+
+| also tried | result |
+|---|---|
+| Look only at the newest, and count its line by the credit | Writes of 16 KB fell from 146 to 183% of their peak to 94 to 183. So both ends are looked at, by the window. |
+| No write passes a read | It fills the hole after a stall: 98% in the next half second, against 17. But a leader could then keep writes in their client. |
+| One frame in flight in an overload | A fifth more with deadlines of 2 s, and a tenth less with 250 ms. |
+| Awaited releases wait for the frames' spacing too | The same. |
+| No shorter queue for contended locks | 45 to 84%, against 73 to 148. |
+| A longer memory of contention, or other shares | Nothing that we could tell from chance. |
+
+## Late commits
+
+A commit of long values that would be answered too late [was refused](overload-fewer-frames.md#commits-that-are-all-just-too-late), though 0.5.0 promised that none is.
+It now lets timely ones pass, and leaves when none waits, unless its caller gives up first. Six seeds keep 146 to 183% of the writes' peak, and two had 151 and 175 with refusals.
