@@ -7,7 +7,7 @@ The load was the main job with an id on each transfer: 3 million records, 433 mi
 The build was from before the book's stages ran side by side.
 
 **The cluster did not serve the burst.** It held 120,000 a second for 50 minutes, with a p99 of 565 ms in the first 30. It served 105,000 in the burst, and fell behind in the last ten minutes, so 7.5 million jobs never began. No call failed.
-Why is not known: the hosts took the most then, and each node had grown from 1.8 to 4 GB with the hour's ids. The most that the keepers met was 137,000 a second for two minutes.
+The hosts took the most then, and each node had grown from 1.8 to 4 GB with the hour's ids. [A later look](an-hour-of-ids.md) found no leak, a load that was short of cores, and collections that grew longer. The most that the keepers met was 137,000 a second for two minutes.
 
 | | measured | target |
 |---|---|---|

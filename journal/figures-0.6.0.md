@@ -74,7 +74,7 @@ Straight after an import of 3 million records, the scenario `refill` took 5.3 s 
 Four pairs on another machine came first, and compare nothing. The host took 0.4 cores from the old build's first run, which had 21, 48 and 819 ms, and 2.5 to 7 from the other seven.
 Their burst's p99 was 71 to 4,391 ms for the old build, and 86 to 3,408 for the new.
 
-A start after the burst took 8.7 and 8.1 s, on a third machine. Before the saves rested it had taken 6.2 to 6.4 on a fourth. We did not time the two in turns, so the rests may have cost that.
+A start after the burst took 8.7 and 8.1 s, on a third machine. Before the saves rested it had taken 6.2 to 6.4 on a fourth. [The standby's rests had cost that](the-standby-at-a-start.md), and it now takes 5.2 to 5.5.
 
 ## Other loads
 

@@ -49,7 +49,30 @@ The first row misses the target at worst in every run. It is the first of each r
 | before; the host took 1.4 cores from the first | 89, 62 ms | 39, 21 ms | 81, 36 ms |
 | after | 55, 55 ms | **15, 16 ms** | 31, 55 ms |
 
-**The worst job still misses 30 ms.** We suspect the first, which makes 10,000 records in a new process whose memory has never been touched. The benchmark does not say which it was.
+### The first job
+
+The worst job was the first, in every run that listed them. It makes 10,000 records in new processes. A trace had its replay at 19 to 22 ms on each node, and that of later jobs at 6 to 14.
+It writes 10 MiB that the process has never touched: its part, its undo and its records. Touching that much took a small program 5 to 10 ms in a virtual machine. On huge pages it took under 1 or about 30, which we put down to memory that the host had yet to provide.
+
+| option | verdict |
+|---|---|
+| Touch some memory when a node starts | Go gives it back within minutes, so it would help only the benchmark. |
+| Keep a wide job's room for good | It costs each shard 6 MiB, and leaves out the records. |
+| Ask the kernel for all pages in one call | That saved only a fifth. |
+| **Have other cores ask for them, while the job runs** | Built. |
+
+These are runs of ten jobs on a new cluster each, in turns, on 32 quiet cores. Times are the other client's longest wait during a job.
+
+| | the first job, ms | the worst of the other nine | the median |
+|---|---|---|---|
+| before | 36, 34, 32 | 16, 19, 19 | 15 |
+| a trial of that | **19, 24, 23** | 15, 22, 15 | 13 to 15 |
+| before, with a trace, as the machine's first runs | 32, 31 | 25, 23 | 16 to 17 |
+| the trial, likewise | 26, **34** | 20, 26 | 16 |
+
+The trial is the commit "Time a wide job with its memory brought in beside it …". The code differs from it in two ways. It asks for the memory before the job's plan runs, and for that of records only when a wide request names new ones.
+
+### The wrappers
 
 Through an agent on the network, with every check, on four cores of a busy machine that the cluster shared:
 

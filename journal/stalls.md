@@ -45,7 +45,7 @@ The rest was on and off for a second each, at 120,000 grants a second on a milli
 | the real disk, without; the host took 0.5 to 1.9 cores | 9.9, 11, 10 | 19, 17, 16 | 0.83 to 0.94 | 76 to 169 |
 | with them | 9.1, 11, 9.9 | 18, 18, 17 | 0.77 to 0.94 | 51 to 81 |
 
-A second without rests also makes up for the one before, so the table overstates how much less is saved. On a disk that stays slow, a start has more to replay. We have not timed that.
+A second without rests also makes up for the one before, so the table overstates how much less is saved. On a disk that stays slow, a start has more to replay. [The standby's rests lengthened a start](the-standby-at-a-start.md) even on a quick disk, so its supplements no longer rest once they are behind.
 
 ## One disk that hangs
 
