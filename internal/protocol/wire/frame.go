@@ -199,9 +199,6 @@ func (f *Frame) SignFirst(enrolled, signer *sig.PrivateKey) {
 	f.Sign(enrolled)
 }
 
-// JointMACs has a first frame's MACs stand in for its cosignature too.
-const JointMACs Feature = 5
-
 // Cosigned reports whether the frame is a first one, and has a Cosignature.
 func (f *Frame) Cosigned() bool { return f.Start != nil && f.Cosignature != nil }
 

@@ -80,6 +80,30 @@ func TestACrowdsFirstCallsAreNotRepeatedToNodesThatAreBehind(t *testing.T) {
 	}
 }
 
+// The leader stamps the witnesses' offers before it has read the greetings that say where the answers should go.
+func TestACrowdsFirstCallsThatOvertookTheirGreetingsAreAnsweredOnceOverdue(t *testing.T) {
+	w := newWorld(t, sim.Config{})
+	clients, calls := make([]*sim.Client, 200), make([]*sim.Call, 200)
+	for i := range clients {
+		clients[i] = w.AddClient(cluster.Worker, 5*time.Second)
+		clients[i].Do(0, func() { clients[i].Session(0).Connect(func() {}) })
+	}
+	w.Run(1100 * time.Millisecond)
+	offers := w.Hold(sim.To(w.Coordinators...), sim.Is[*wire.Offers])
+	unread := w.Hold(sim.To(w.Coordinators...), func(p *sim.Packet) bool { return p.From.Peer().Role.IsClient() })
+	for i, c := range clients {
+		calls[i] = c.Acquire(sim.Exclusive(fmt.Sprint(i)))
+		w.Run(time.Millisecond / 2)
+	}
+	offers.Release()
+	w.Run(50 * time.Millisecond)
+	unread.Release()
+	w.Run(2100 * time.Millisecond)
+	if late := slices.DeleteFunc(calls, func(c *sim.Call) bool { return c.Granted }); len(late) > 0 {
+		t.Errorf("%d calls still wait", len(late))
+	}
+}
+
 // Only a witness that it has lost is greeted again, and its reports and renewals are checked by their MACs.
 func TestAClientThatSeldomWritesCostsTheWitnessesOnlyItsRelays(t *testing.T) {
 	w := newWorld(t, sim.Config{Witnesses: 5})
