@@ -44,8 +44,8 @@ The agent ends a caller's link under one lock before it gives up any grant, so w
 
 ## First calls of 7,500 clients lose their grants
 
-`rolling-restart-redial-storm` can fail before it restarts anything: 126 to 511 of the clients' first calls get "the grant is lost", while the idle holders keep their locks. The nodes have four cores, and in one such run the leader logged that it heard too few witnesses.
+`rolling-restart-redial-storm` could fail before it restarted anything: 126 to 511 of the clients' first calls got "the grant is lost", while the idle holders kept their locks. The nodes have four cores, and in one such run the leader logged that it heard too few witnesses.
 It did so in three runs beside other load, and in one of three on a machine that ran nothing else.
 
 We took it for a new bug, and ran two builds side by side on 16 cores each. 3a1a9645 failed so in two runs of three. So did the present build without [the quicker hand-offs](round-hand-offs.md) and the collector's smaller headroom.
-So it is older than those. We suspect the links that all clients open to the witnesses for their first write, as in [stampede-on-two-cores](bugs/stampede-on-two-cores.md), but have not shown it. The test is unchanged.
+So it was older than those. We suspected that all clients open links to the witnesses for their first write. That was wrong: [the causes](bugs/first-calls-lose-their-grants.md) are now known and fixed, and the test is unchanged.

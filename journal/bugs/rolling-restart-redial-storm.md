@@ -152,4 +152,6 @@ The manual runs it with the reader's profile, so this was the product's fault.
 
 The last row is nodes that get too little of a core, which is [another issue](stampede-on-two-cores.md). The case stays, and must now pass.
 
+The first calls later failed CI by themselves, for [causes of their own](first-calls-lose-their-grants.md).
+
 **What is left.** A witness that is killed still needs an epoch, and under such a crowd that leaves the earlier gap.
