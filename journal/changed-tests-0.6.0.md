@@ -77,8 +77,7 @@ A test that is wrong may be replaced only by one as strict, and someone who did 
 | `TestTheLogIsCompressed` | It is now `TestTheLogAndTheStatesAreCompressed`, and covers the states too. | As strict. |
 | The four scenarios about a post that gives way, `TestOnlyALentPinHearsThatItIsWantedAndOnlyOnce`, `TestAJobGivesWayOnlySoOften`, `TestAPostLeavesToAnOrdinaryTransferWhatItCannotFinish` and six mutants | Replaced, since [no post gives way or starts again](credits-across-shards.md). The other tests of posts have the highest shard as their home, which is now the only choice. | Stricter. They allowed a job to lose its place. Six new scenarios and six mutants demand that it keeps it. |
 | The vector "the shard that it only read let go early" | Its job is refused, which [needs no moment](credits-across-shards.md#five-more-ways-to-lose-a-place), so its proof now holds. A new vector demands every end. | **The check is narrower,** for a reason that the page gives. A job that is done keeps it, in `TestAnApplyThatOnlyReadsARecordIsDoneOnlyIfItHeldAllAtOneMoment`, and so do the vectors of a `Get`. |
-| The four scenarios about a post that gives way, `TestOnlyALentPinHearsThatItIsWantedAndOnlyOnce`, `TestAJobGivesWayOnlySoOften`, `TestAPostLeavesToAnOrdinaryTransferWhatItCannotFinish` and six mutants | Replaced, since [no post gives way or starts again](credits-across-shards.md). The other tests of posts have the highest shard as their home, which is now the only choice. | Stricter. They allowed a job to lose its place. Five new scenarios and five mutants demand that it keeps it. |
-| `TestOverloadKeepsItsGoodputAndEnds`, again | Its peak is 44,000 jobs a second, where it was 20,000, and the overload lasts 4 s, where it lasted 6. It fails unless more jobs are refused than served. | Stricter. It served 216% of the old peak, and refused 8% of the jobs. The links, the light load and every limit are the same. |
+| `TestOverloadKeepsItsGoodputAndEnds`, again | Its peak is 44,000 jobs a second, where it was 20,000, and the overload lasts 4 s, where it lasted 6. It fails unless more jobs are refused than served. | Stricter, but for being 2 s shorter. It served 216% of the old peak, and refused 8% of the jobs. The links, the light load and every limit are the same. |
 | `TestTheFirstMomentsOfAnOverloadAreNotLost` | It runs six seeds. Each must meet the old bar of 55%, and their mean 85% in the first half second and 80% in the first second. | Stricter. |
 | `TestWhichLateCommitsAreRefused` | It is now `TestWhichLateCommitsLetOthersPass`, with the same cases. | Stricter. No commit may be refused, as in 0.5.0. |
 | `TestRefusalsBeginOnceAStandingQueueLeavesARequestNoTime` | It has two more cases, with a long line. | Stricter. The old cases are unchanged. |

@@ -68,15 +68,20 @@ const feePrefix = "a/fee/"
 
 // withFee may add a record that is busy enough for its shard to decide the job, as docs/shards.md says under "A hot account".
 func (l *loader) withFee(r *rand.Rand, names []string, share float64) []string {
-	fee := fmt.Sprintf("%s{t%d}", feePrefix, l.feeTag(r))
+	fee := feePrefix + l.feeTag(r)
 	if r.Float64() >= share || slices.Contains(names, fee) {
 		return names
 	}
 	return append(names, fee)
 }
 
-// feeTag is in the last shard or the one before, which is a job's highest only now and then.
-func (l *loader) feeTag(r *rand.Rand) int { return l.tags[max(0, len(l.tags)-1-r.IntN(2))] }
+// feeTag is the manual's, another in the last shard, or one in the shard before, which is a job's highest only now and then.
+func (l *loader) feeTag(r *rand.Rand) string {
+	if n := r.IntN(3); n > 0 {
+		return fmt.Sprintf("{t%d}", l.tags[max(0, len(l.tags)-n)])
+	}
+	return "{last-8452112}"
+}
 
 func (l *loader) tag(r *rand.Rand) int { return l.tags[r.IntN(len(l.tags))] }
 

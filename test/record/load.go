@@ -91,7 +91,7 @@ func parseLoad(args []string) *loader {
 	f.Float64Var(&l.long, "long", .002, "the share of long holds")
 	f.Float64Var(&l.big, "big", .02, "the share of large values")
 	f.Float64Var(&l.hot, "hot", 0, "the share of picks that go to a tag's hottest record")
-	f.Float64Var(&l.fee, "fee", .3, "the share of Applys that also name one of two fee accounts; other calls do so a tenth as often")
+	f.Float64Var(&l.fee, "fee", .3, "the share of Applys that also name one of three fee accounts; other calls do so a tenth as often")
 	f.Float64Var(&l.updates, "updates", 0, "the share of Acquires that become Updates")
 	f.Float64Var(&l.skew, "skew", 2, "how uneven the picks are; 1 is even")
 	f.Float64Var(&l.wide, "wide", 0, "the share of calls with over 100 records")
