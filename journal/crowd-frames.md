@@ -80,3 +80,18 @@ Nothing broke: no call failed, and no answer was wrong. The machine is full, and
 ## What stands in the way
 
 Of all the bounds, only that on relays came near the target. Each write costs five more writes to sockets, five wakes and five turns. [The bound on a cheat](relays.md) needs them all, and at once.
+
+## Is it the collector?
+
+With `--processes 16` we expected each process's collections to make the tail, and meant to cut the client's garbage. A bound came first: the same job with `GOGC=off` in the clients, on 500,000 records.
+
+| a transfer's p50 and p99 at 120,000 | Go's default | no collection at all |
+|---|---|---|
+| the host took 2.4 cores | 15.7, 27.9 | 18.7, 31.7 |
+| it took 3.0 | 11.4, 25.6 | 26.1, 47.6 |
+
+By our rule these compare nothing. But they give no sign of a gain, and a grant's processor time was 73 and 67 µs in the clients without collections, against 76 and 81. The servers take 90 more, so 20 cores are busy at that rate.
+A process collected every second or two, for 8 to 15 ms on its two threads, with 11 MB alive.
+
+A grant makes about 1.1 KB of garbage. The delivery is 35% of it, the `Grant` 31% and the copy that `Value` returns 11%. The first and last are promised, for `Proof` and for the caller.
+Moving every seldom used field out of the `Grant` would save about 64 bytes, or 6% of the collections. **So we cut nothing.** The processor's profile is flat: the largest parts are sockets at 9%, `select` at 9% and checking deliveries at 8%.

@@ -53,3 +53,35 @@ Each cell has three to seven seeds. With 16 clients on 3,000 records it is 42 to
 
 A commit of long values that would be answered too late [was refused](overload-fewer-frames.md#commits-that-are-all-just-too-late), though 0.5.0 promised that none is.
 It now lets timely ones pass, and leaves when none waits, unless its caller gives up first. Six seeds keep 146 to 183% of the writes' peak, and two had 151 and 175 with refusals.
+
+## On real processes
+
+These runs had the scenarios' load for 6 s, on one machine of 32 virtual cores. A probe in the load's process gave its goroutines, its cores and its longest sleep. The commits "Try fewer frames in an overload of locks" and "Probe the process in which an overload begins with a stall" have it.
+
+**The collapse of `overload-patient` is a stall of the load's own process.** The scenario makes 400,000 workers after its clock has started, and then starts all that has fallen due. Every link of its cluster passes through that process too, to be delayed.
+In the one collapse that we probed, 10,000 to 22,000 goroutines were runnable for 2 s, while the process used two of its 29 cores and the nodes were up to half idle. A sleep of 1 ms took up to 500.
+In another run, 81% of all waiting for locks was for the one under which Go hands out stacks. We think that its holder waits for fresh memory, which takes this machine 2 s a GB. Both of the worst runs were the first on a new machine.
+
+| before the changes above, at three times a peak of 44,600 | each half second, as a share of the peak | the worst 2 s |
+|---|---|---|
+| 2 s, as the scenario is | 50 2 2 1 2 1 1 10 7 20 38 45 | 4 |
+| 2 s, with each worker made when it is needed | 141 24 118 84 78 93 107 80 91 153 93 131 | 90 |
+| 250 ms, likewise | 33 129 120 123 112 117 136 144 158 132 126 139 | 101 |
+
+Those are single runs. **We left the scenario as it is,** since programs do stall, and a gain must be the product's.
+
+A second series had the changes. Its peak was measured too low, at 30,600 where later runs found up to 50,000, so it offered only about twice the real one. Its cells are thousands of jobs a second.
+
+| deadlines | the worst 2 s |
+|---|---|
+| 250 ms, one run, whose first half second had as much | 56 |
+| 2 s, two runs | 8, 36 |
+| 2 s, and only one refusal in eight pauses: six runs, five with a shut door in a stall or a fixed base besides | 45 to 56 |
+
+The last row looks better, but each run's own patient workers were faster too. Against those it is 1.2 times, and four runs without it 1.1. **So it is not shown, and not kept.** It would also let callers that retry at once spin eight times as fast.
+[Behind an agent](overload-behind-agents.md), at ten times the peak, the same change did gain. It is the first thing to time again.
+
+## What stands in the way
+
+- A process in which tens of thousands of calls come at once cannot tell that from an outage's backlog, which it must not refuse. Their stacks then stall it.
+- [A starved program](starved-holder.md) still loses its locks. Any goroutine that Go preempts waits behind all the program's, so a cure must keep the lease with no turn and no shared link. That changes the lease's model, and was not built.

@@ -198,3 +198,7 @@ In four such pauses 2,543 to 2,578 succeeded, against 2,842 to 2,933 before the 
 ## Locks
 
 The scenarios also [overload their 5,000 records](../overload-of-locks.md). A steady overload of locks no longer collapses in the simulator: `TestAnOverloadOfLocksKeepsItsGoodput`. **The bug stays open,** since one that begins with a stall still does for 2 to 4 s.
+
+## The first half second, and the scenario's own stall
+
+[Refusals begin sooner, and fewer writes pass reads.](../overload-first-moments.md) That page also shows that the collapse of `overload-patient` is a stall of its own process. **The bug stays open,** since a program's process can stall so too.
