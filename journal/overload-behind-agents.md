@@ -25,7 +25,7 @@ A test with a simulated queue found the first two, and real processes the rest.
 3. **A grant's promise counted from before the wait in the line.** After 4 s there, a grant came with half a second left, and 742 to 4,093 were lost in a run. It counts from the sending now, and so does the call's time limit.
 4. **A refusal came after the request had been built,** with a kilobyte of garbage and a deep stack. Allocating and collecting took a third of the load's time. It now comes first.
 
-## What it serves
+## What the first door served
 
 The scenarios `overload-agent` and `overload-agent-patient` offer three times the capacity, with 250 ms and 2 s for each job. For these runs the second had 5 s, and each program was kept to some cores of a quiet machine.
 The commit "Try timing a worker's stages, overloads and the packages together" has the switches. Each row is one run of 10 s. The capacity was 15,000 to 38,000 jobs a second.
@@ -44,10 +44,61 @@ The commit "Try timing a worker's stages, overloads and the packages together" h
 
 **The targets of 85%, 50% and no lost lock are missed.** Only the simulated queue meets them. The one run with no window had five cores for its load, so the first rows have no direct comparison. On four crowded cores, the first form took 0% to 70%.
 
+## Why locks were lost
+
+Our guess had been that the agent reads at once, so that the window doubles until it holds seconds of work. That happens, but it costs goodput and no lock.
+We then counted at both ends, twice a second: the commit "Try counting where a worker's calls wait in an overload". This is half a second at ten times the capacity, with 5 s for each job.
+
+| in the agent | | in the worker | |
+|---|---|---|---|
+| its share of a core | 12% | goroutines | 263,000, and 407,000 later |
+| an `Acquire`, from its reading to its answer | about 0.1 s | the same, from its sending until its caller runs | 3.6 s |
+| grants that nobody has picked up | 8,000 | a renewal's round trip | 4.4 s |
+
+**The renewals waited in Go's own run queue.** Go has no priorities. A reader that the network wakes goes to the end of a queue that all new callers share. The agent had answered long before.
+So the cure is to keep that queue short, and four things had made it long.
+
+| cause | mend |
+|---|---|
+| An overload ended by the clock, after a second with no slow stamp or refusal. But a starved process runs each goroutine less often than that. Each burst of calls found the door open, and lines grew to 24,000 for each client. | Only a prompt stamp ends an overload. |
+| At the smallest window, any stamp counted as the path's own length, even one of 3 s. The window then opened to 1,024. | The path is at most 100 ms longer than the dial took. |
+| Each refusal slept for 50 ms, so that no loop could spin on it. A sleeper keeps its stack for the collector to scan, and goes through the run queue twice. | One refusal in eight sleeps, for up to 200 ms. |
+| A refusal came after the grant had been allocated and the stack had grown, and took the lock that the stream's reader needs. | It comes first, and reads only atomics. |
+
+A renewal is also written by its own timer, where it had waited for a goroutine. The next follows whether or not that one is answered, so a reader may be 3 s late in place of 1.8.
+And a caller that has waited for a core renews before it gets a grant that is nearly over. We did not time these three alone.
+
+These are single runs at ten times the capacity with 5 s, on four crowded cores of which the load had three. Each row adds to the one before. A run either keeps up or tips over, so they are rough.
+
+| | served | lost locks | most goroutines |
+|---|---|---|---|
+| before | 15% | 274 | 407,000 |
+| a stamp ends the overload, and tells the agent's backlog | 43% | 6 | 248,000 |
+| the bounded path, the early refusal, and the renewals | 22% | 31 | 341,000 |
+| that, and at most 32,768 or 4,096 refusals sleep | 17, 20% | 44, 1 | 389,000, 256,000 |
+| that, and none sleeps | 103% | 0 | 67,000 |
+| **that, and one in eight sleeps** | 110% | 0 | 75,000 |
+
+The lost locks are those of jobs that ended during the overload or the next 6 s, so the 32 long holders are not among them. The last two runs lost none of those either. A bound on sleepers lost on a quiet machine too: 101 locks with 32,768, and 1 with 1,024. With no sleep at all, workers that retry at once would spin.
+
+## The agent says how far it is behind
+
+When the servers are the limit, stamps stay prompt. So a stamp's answer now says for how long the agent's oldest request has been unsent, and the worker adds that to the stamp's delay. A wait for a lock is no part of it, nor is an outage.
+We first sent the estimate that the session's own door has. That is zero whenever one round is short, and each zero doubled the window: the agent held up to 40,000 calls.
+
+The window had aimed at 20 ms whatever the deadline. So it stayed near its least, and the servers' batches were small. It now allows a tenth of the calls' time, from 20 to 200 ms.
+
+## Python, TypeScript and Java
+
+They sent every call at once. With 30,000 tasks in Python, 32 MiB of answers lay ahead of any renewal's, and the agent refused 5,641 calls as `full`. That run lost no lock.
+Now renewals, commits and releases go at once. New calls wait in a line, and at most 512 go beyond the last stamp that has been answered. All 30,000 were served.
+A bound on calls under way would be simpler. But waiters for a lock would fill it, and their holder's next read would never be sent.
+
+The first form broke TypeScript over TLS. A stamp's answer sent more calls from inside the handler for data, and in Node a write to TLS can call that handler again. Its tests used a plain socket, and only a benchmark found it.
+
 ## What is left
 
-- **A program that cannot even offer its load still collapses.** The drill's load makes a goroutine, a context and a record for each job. On few cores its process stalled for 200 to 500 ms about once a second, and the window was at its smallest. A direct client got 13 to 29% in its worst 2 s there.
-  Earlier refusals did not show a gain: that run was the worse of the two, and we do not know why.
-- **With long deadlines the first seconds are lost, and some locks.** In the third row the load had cores to spare. All that began in the first half second was served, and then about a sixth for 4 s.
-  Our guess is that the agent reads at once, so stamps stay prompt and the window doubles until the agent holds seconds of work. The next step is to let the window grow only as fast as answers come, or to have a stamp wait behind the agent's unsent requests.
-- Python, TypeScript and Java have no window. Nor does one help workers with one call each. Neither was measured under overload.
+- **A Go program whose cores cannot even start its calls still loses locks,** as a direct client does. Of 19 runs at three times the capacity on crowded cores, four lost 1 to 156, while compilers and tests ran on the load's three cores. Where we counted, the load got under one of them. A fifth failed, and we did not keep its report.
+  A second connection for renewals, read by a timer and not by a goroutine that the network wakes, might cure that. It needs a way to name a grant from another stream.
+- With 250 ms, the agent's own session refuses a tenth to a quarter of the calls, since its rounds take 50 ms. So a worker gets what [a direct client](overload-door.md) does.
+- The three packages refuse nothing early, so their line can take a call's whole time. Their goodput under overload was not measured.
