@@ -1,7 +1,10 @@
 package lockledger_test
 
 import (
+	"errors"
 	"fmt"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -46,4 +49,34 @@ func TestALateLoopGetsNoGap(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
+}
+
+// Readers that start together share their search for the present.
+func TestEachOfACrowdOfReadersStartsAtItsOwnCall(t *testing.T) {
+	t.Parallel()
+	c := lockledgertest.Client(t)
+	var readers sync.WaitGroup
+	for n := range 12 {
+		readers.Go(func() {
+			name := fmt.Sprintf("own/%02d", n)
+			for range n + 1 {
+				if _, err := c.Apply(t.Context(), lockledger.Add(name, 1)); err != nil {
+					t.Error(err)
+				}
+			}
+			feed := c.Changes(t.Context(), name, "", lockledger.UntilNow())
+			time.Sleep(time.Second) // a start is only as exact as a few round trips
+			_, err := c.Apply(t.Context(), lockledger.Put(name, []byte("later")))
+			var got []string
+			for commit, failure := range feed {
+				if err = errors.Join(err, failure); failure == nil {
+					got = append(got, string(commit.Writes[0].New))
+				}
+			}
+			if err != nil || !slices.Equal(got, []string{"later"}) {
+				t.Errorf("the feed of %s has %q (%v)", name, got, err)
+			}
+		})
+	}
+	readers.Wait()
 }

@@ -65,7 +65,7 @@ func BenchmarkReaders(b *testing.B) {
 			}
 			b.ReportMetric(0, "ns/op")
 			for n := range got {
-				b.Log(got[n].compare(&report.Phases[4*n+alone], &report.Phases[4*n+beside]))
+				b.Log(got[n].compare(report.Phases[4*n:]))
 			}
 		})
 	}
@@ -77,12 +77,10 @@ func inCycles(b *testing.B) (path string, phases []bench.Phase) {
 	if err != nil {
 		b.Fatal(err)
 	}
-	for _, rate := range []float64{w.Phases[0].GrantsPerS, 0} {
-		for range cycles {
-			for _, seconds := range []float64{alone: 2, joining: 1.5, beside: 2, leaving: 0.5} {
-				phases = append(phases, bench.Phase{Seconds: seconds, GrantsPerS: rate})
-			}
-		}
+	usual := w.Phases[0].GrantsPerS
+	for _, timed := range []bench.Phase{{Seconds: 2, GrantsPerS: usual}, {Seconds: 1.5}} {
+		cycle := []bench.Phase{alone: timed, joining: {Seconds: 2.5, GrantsPerS: usual}, beside: timed, leaving: {Seconds: 0.7, GrantsPerS: usual}}
+		phases = append(phases, slices.Repeat(cycle, cycles)...)
 	}
 	w.Phases, path = phases, filepath.Join(b.TempDir(), "cycles.json")
 	text, _ := json.Marshal(w) // it was read from JSON
@@ -120,12 +118,13 @@ func (f *followed) visit(ctx context.Context, b *testing.B, crowd string, client
 	readers.Wait()
 }
 
-func (f *followed) compare(without, with *bench.PhaseReport) string {
+func (f *followed) compare(cycle []bench.PhaseReport) string {
 	var text strings.Builder
+	without, with := &cycle[alone], &cycle[beside]
 	if with.GrantsPerS == 0 {
 		fmt.Fprintf(&text, "%.0fk/s, and %.0fk with them", without.Achieved/1000, with.Achieved/1000)
 	} else {
-		fmt.Fprintf(&text, "p99 %.1f ms, and %.1f with them", without.Transfers.ToAck.P99, with.Transfers.ToAck.P99)
+		fmt.Fprintf(&text, "p99 %.1f ms, %.1f while they join, and %.1f with them", without.Transfers.ToAck.P99, cycle[joining].Transfers.ToAck.P99, with.Transfers.ToAck.P99)
 	}
 	var lags []time.Duration
 	for sent, lag := range f.lags {

@@ -34,6 +34,8 @@ type Witnesses struct {
 	*cluster.Member
 	// Hasty takes a majority's word for a gap, for a reader that can look elsewhere.
 	Hasty bool
+	// Together, if set, is that of all the member's readers.
+	Together *Together
 }
 
 // Shards implements Source.
@@ -95,7 +97,7 @@ func retry(ctx context.Context, shard uint16, since time.Time, failure error) er
 // Present implements Source. It also tells the witnesses that the shard has a reader.
 func (w Witnesses) Present(ctx context.Context, shard uint16) (Present, error) {
 	for since := time.Now(); ; {
-		present, err := survey(ctx, ask.CatchUpIn(ctx, w.Member, shard), shard)
+		present, err := w.Together.present(ctx, shard, func() (Present, error) { return survey(ctx, ask.CatchUpIn(ctx, w.Member, shard), shard) })
 		if err == nil {
 			return present, nil
 		}
