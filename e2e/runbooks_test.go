@@ -124,6 +124,54 @@ func TestRunbookOfARestoreOnRealHosts(t *testing.T) {
 	r.says("get --profile @profile acct/1", "100")
 }
 
+func TestRunbookOfALostMajority(t *testing.T) {
+	lengthy.Test(t)
+	r := deployed(t, "7404")
+	r.set("KEY", r.on("keeper").enter(r.line("keygen --dir /var/lib/lockledger/archive")))
+	r.follow("public/archive", "")
+	r.run("backup --profile @profile @monday.backup")
+	r.says("add --profile @profile acct/1 1 --once INV-1", "101")
+	eventually(r.ctx, t, "the archive has that job", func() bool {
+		_, _, status := command(r.ctx, t, r.words("export --archive @keeper/archive/log --at "+time.Now().UTC().Format(time.RFC3339Nano))...)
+		return status == 0
+	})
+	for _, host := range []string{"oslo", "rome"} {
+		must(t, r.services[host+"witness"].Process.Kill())
+		_ = r.services[host+"witness"].Wait() // it was killed
+	}
+	for _, host := range providers {
+		r.on(host).end("coordinator", syscall.SIGTERM)
+	}
+	r.on("keeper").end("archive", syscall.SIGTERM)
+	must(t, os.Symlink("keeper/archive/log", r.path("archive")))
+
+	r.set("KEY_1", r.keygen("bern/witness"))
+	for n, dir := range []string{"par-1/witness", "dub-1/witness", "provider-3/coordinator"} {
+		r.set(fmt.Sprint("KEY_", n+2), r.keygen(dir))
+	}
+	r.page = "data.md"
+	r.set("NONCE", r.on("bern").enter(r.block("lockledger nonce")))
+	onSite := r.block("data-before-restore")
+	r.page, r.swaps = "regions.md", append(r.swaps, "lon-1", "bern")
+	cut := found(`Cut: (\S+)`, r.enter(r.block("--to-end")))[0]
+	onSite = strings.Replace(onSite, "monday.backup --dir", "monday.backup --archive archive --cut "+cut+" --dir", 1)
+	r.on("bern").enter(strings.ReplaceAll(onSite, "oslo", "bern"))
+	onNewSite := regexp.MustCompile(`.*(systemctl stop|data-before-restore).*`).ReplaceAllString(onSite, "")
+	for _, host := range []string{"par-1", "dub-1"} {
+		r.on(host).enter(strings.ReplaceAll(onNewSite, "oslo", host))
+	}
+	onNewSite = regexp.MustCompile(`.*monday.backup.*`).ReplaceAllString(onNewSite, "")
+	r.on("provider-3").enter(strings.NewReplacer("oslo", "provider-3", "witness", "coordinator").Replace(onNewSite))
+	r.reboot()
+	r.sh("cp public-2/bern/cluster.json .")
+
+	r.follow("--all", "Enrolled 3 clients again")
+	r.sh("cp public-2/clients/" + r.keygen("profile") + "/* profile")
+	r.awaitServing()
+	r.matches(r.sh("lockledger add --profile profile acct/1 1 --once INV-1 2>&1 || true"), "done already")
+	r.says("add --profile @profile acct/1 1 --once INV-2", "102")
+}
+
 func TestRunbookOfAChangeOfMembers(t *testing.T) {
 	lengthy.Test(t)
 	r := deployed(t, "7403")
