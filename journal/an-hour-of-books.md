@@ -32,6 +32,9 @@ The hosts took the most then, and each node had grown from 1.8 to 4 GB with the 
 **An export took too long once the states were large,** since they then lie six minutes apart. Half of its time went to finding the last write before the cut and the first after it, which only a restore prints.
 It no longer does that. On a shorter log it went from 53 to 24 s. On this one it took 147 s for a moment ten minutes after a state. So the worst case of six or seven minutes is about two minutes by computation, and the usual one 80 s.
 
+What is left is the ledger's own replay, on one core. In a profile of a short log, that was 80% of the time before the file is written. The other 20% reads the log once beforehand, to find the moment, and could run beside the replay.
+More states would help too, but twice as many would add about 2 bytes to a month's 54 for a grant. Nor can the archive place one just before midnight, since it copies the witnesses' checkpoints as they come.
+
 **The states used up the margin for bytes.** With 2.2 GB an hour, a month would have taken 57 a grant. States are now [compressed too](smaller-archives.md).
 
 **A question about the present waited for the book to replay a whole file of log,** which is 12 s of this load, on one core. [That now runs in stages](the-book.md#measured), and on a machine of 32 cores three such questions took 1.0 to 2.7 s. A question about an earlier period does not wait.
