@@ -13,6 +13,8 @@ import (
 const (
 	leastThreads   = 3 // for each shard
 	leastOfGateway = 4
+	// With fewer, Go's collector gets no thread of its own, and takes turns on those of the round. A majority hides that in a witness.
+	leastOfLeader = 4
 	// A node measures its use of the cores this often, which is how long a crowd waits for more.
 	threadsEvery = 100 * time.Millisecond
 	// A node takes more threads once two thirds of them are busy.
@@ -31,13 +33,13 @@ type threads struct {
 }
 
 func newThreads(role cluster.Role, shards, most int) *threads {
-	least, perCore := leastThreads, threadsPerCore
+	least, perCore := leastThreads*max(shards, 1), threadsPerCore
 	if role == cluster.Coordinator {
-		perCore = leaderThreadsPerCore
+		least, perCore = max(least, leastOfLeader), leaderThreadsPerCore
 	} else if role != cluster.Witness {
-		least = leastOfGateway
+		least = leastOfGateway * max(shards, 1)
 	}
-	return &threads{least: min(least*max(shards, 1), most), most: most, perCore: perCore}
+	return &threads{least: min(least, most), most: most, perCore: perCore}
 }
 
 // after returns the threads for a node that has just kept so many cores busy. They change

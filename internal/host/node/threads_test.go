@@ -18,8 +18,10 @@ func TestThreadsStayWithinTheirBounds(t *testing.T) {
 		{cluster.Witness, 1, 32, 0, 3},
 		{cluster.Witness, 1, 32, 1.8, 3}, // the main job
 		{cluster.Witness, 1, 32, 2.2, 4}, // its burst
-		{cluster.Coordinator, 1, 32, 2.5, 3},
-		{cluster.Coordinator, 1, 32, 2.9, 4},
+		{cluster.Coordinator, 1, 32, 0, 4},
+		{cluster.Coordinator, 1, 32, 3.4, 4},
+		{cluster.Coordinator, 1, 32, 3.6, 5},
+		{cluster.Coordinator, 2, 32, 0, 6},
 		{cluster.Witness, 3, 32, 0, 9},
 		{cluster.Witness, 0, 32, 0, 3},
 		{cluster.Witness, 1, 2, 2, 2},
