@@ -1,6 +1,6 @@
 # A fee account that several shards credit
 
-Transfers in two shards that all credited one fee account ran at 330 a second. They now run at over 50,000 with the same 2,000 workers, **if the account is in the last shard**. The target was 15,000.
+Transfers in two shards that all credited one fee account ran at 330 a second. They now run at 43,000 to 54,000 with the same 2,000 workers, **if the account is in the last shard**. The target was 15,000.
 In any other shard it gets the old rate. We had it fast there too, and gave that up because [it cost a promise](#the-order-of-the-locks). The rules are in [models/posts](../models/posts/rules.md).
 
 ## The problem
@@ -118,6 +118,22 @@ A record is busy once two of those calls name it at once, or one has waited in i
 - A waiter could give up its place to become a post, which would help a crowd's first calls. We kept the promise of the place.
 
 ## Measured
+
+### Now
+
+These are transfers a second on 32 cores, with five witnesses, two shards and 2,000 workers, in three runs of each build in turn. The first two rows are `lockledger bench`, flat out for 4 and 3 s, and the others `BenchmarkFeeAccount` for 2 s.
+The host took 2.9, 3.3 and 1.1 cores in the earlier build's runs, and 2.5, 1.8 and 0.4 in the present one's. **So only the very last run was quiet,** and small differences mean nothing. In that run the floor's p99 at 120,000 was 8.5 ms.
+
+| case | a home in any shard (7340b564) | now |
+|---|---|---|
+| `apply-fee` with a million records, now with the tag | 38,000, 44,100, 47,500 | 45,000, 42,500, 54,400 |
+| the first 3 s of 1,000 clients with one worker each | 157, 142, 175 | 6,800, 7,300, 8,500 |
+| an account in the last shard, without the tag | 33,700, 32,200, 44,700 | 38,500, 45,600, 48,200 |
+| **an account in the lower shard** | 40,600, 28,500, 39,800 | **171, 179, 188** |
+| through one agent, with 1% refused | 6,300, 5,200, 7,700 | 16,200, 18,300, 18,900 |
+| two accounts in every job, both with the tag | | 32,600, 41,300, 46,500 |
+
+The fourth row is the price of the promise. The second gains because the tag needs no learning, and the fifth because a refusal no longer holds the account.
 
 ### With a home in any shard
 
