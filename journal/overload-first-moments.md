@@ -83,5 +83,7 @@ The last row looks better, but each run's own patient workers were faster too. A
 
 ## What stands in the way
 
+- Chance still matters. Five sets of six seeds had 84 to 98% in the first half second. In the worst seed that we traced, answers came over 100 ms apart, and no call was refused for 650 ms. We think that those gaps passed for outages.
+  An overload of locks with 2 s had 82 to 105% in its worst 2 s, as a window swings between 16 and 180.
 - A process in which tens of thousands of calls come at once cannot tell that from an outage's backlog, which it must not refuse. Their stacks then stall it.
 - [A starved program](starved-holder.md) still loses its locks. Any goroutine that Go preempts waits behind all the program's, so a cure must keep the lease with no turn and no shared link. That changes the lease's model, and was not built.
