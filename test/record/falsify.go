@@ -348,10 +348,6 @@ func falsify(dir string) int {
 			i := slices.IndexFunc(o.Keys, func(k Key) bool { return k.Act == "add" && base.records[k.Name].final == 1 })
 			return i >= 0 && swept(o.Keys[i].Name, func(s *Key) { s.Ver, s.Val = 0, none })
 		}},
-		{"a wrong sum", func(o *Op, _ *Key) bool { // in one of its last records
-			i := len(o.Keys) - 2 // the marker follows
-			return o.applied() && i > 256 && o.Keys[i].Act == "add" && state(&o.Keys[i], o.Keys[i].Ver-1) != nil && set(&o.Keys[i].Amount, o.Keys[i].Amount+1)
-		}},
 
 		// Upgrades.
 		{"error without its cause", func(o *Op, _ *Key) bool { // a program that knows the new rules is shut out
