@@ -55,6 +55,9 @@ One run with 3 million records, took 12 minutes. Peak grants a second: lockledge
 At 9d1b3a4 the peaks were 442,168, 136,102, 73,566, 39,908 and 11,455: 3.2 and 6.0 times. An earlier run had 453,000, 144,000 and 89,000 for the first three,
 so most of the second ratio's rise is PostgreSQL's variation.
 
+At 5c2bbd97, with a million records on a quiet machine, the peaks were 408,798, 127,860, 76,427, 36,251 and 5,170: 3.2 and 5.3 times. That etcd was 3.4, on 100,000 records.
+The main job had 731,000 flat out, so something else holds lockledger back here. We suspect the hottest account, which is half as hot again and has 7 s to gather all the workers.
+
 ## Not done
 
 ZooKeeper, failover of any peer, and hand-offs on a hot record.

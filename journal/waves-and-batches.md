@@ -42,6 +42,15 @@ A delivery wakes a **wave** of callers, and the client's next frame [should leav
 But a delivery also ends a frame's flight. So that time had often just passed, and a frame left at the very moment of the delivery. The wave's commits then waited 0.8 ms for the next.
 In the simulator 55% of a busy client's releases missed their frame so. Now none does, since a wave that has begun gets an eighth of a round.
 
+The old rule and the new took turns for 0.5 s each in one cluster with 500,000 records, by the commit "Time the wait for a wave alone". The p99 is the median of those of each 0.25 s, so it leaves out the collections.
+
+| p50, p90, p99 | old | new | cores that the host took |
+|---|---|---|---|
+| at 120,000, for 16 s | 8.6, 10.5, 12.2 | **8.1, 9.7, 11.3** | 0.2 |
+| at 380,000, for 8 s | 17.0, 24.1, 26.3 | 17.1, 24.1, 28.3 | 1.1 |
+
+That run's whole p99 at 120,000 was 13.4. A wave never ends if a caller keeps its lock, or does not ask again after a `Get`. The next frame may then leave up to an eighth of a round later than it did. We have not timed such a load.
+
 We found it only because the simulator denied the next section's idea the gain that arithmetic had promised.
 
 ## Batches that wait for a wave
@@ -89,7 +98,7 @@ The fourth row needs a private function of Go's runtime. It deserves a quiet run
 
 ## What stands in the way
 
-- **The median.** The floor's p99 is 1.37 times its median. With such a tail we would need a median of 8.2 to meet the aim, and no collection at all: the best span had 8.3 and 11.8, where the aim was 11.2.
+- **The median.** The floor's p99 is 1.37 times its median. With such a tail we would need a median of 8.2 to meet the aim, and no collection at all: the best span had 8.3 and 11.8, where the aim was 11.2. The new rule for frames reaches such a median, which leaves the collections.
 - **The round is a chain of small steps.** It takes 2.0 ms to a certificate, of which 0.7 is the shared disk's sync, and 0.5 more to the client. No lever here shortened it beyond the noise.
 - **A held record changes hands once in a round and a frame,** which is 3.4 to 3.8 ms. No pace of batches gave over 301 a second, and the rest gave 261 to 296.
 - **In the burst the p99 is 23 away from all collections,** and 25 away from the load's alone. The aim was 21.6.
