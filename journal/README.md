@@ -101,6 +101,7 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [Full servers spent a third of their time on frames](overload-fewer-frames.md)
 - [An overload of locks, and an overload's first moments](overload-of-locks.md)
 - [Overload behind an agent](overload-behind-agents.md)
+- [An overload's first half second, and commits that are too late](overload-first-moments.md)
 
 ## The agent, the wrappers and the commands
 
@@ -213,6 +214,10 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [What a transfer waits for in its client, with 16 clients and with thousands](crowd-frames.md)
 - [Checking signatures in the lanes of AVX-512](signatures-in-lanes.md)
 - [The client's side of the burst](client-waves.md)
+- [Waves, batches and the leader's collector](waves-and-batches.md)
+- [Why a start waited for the standby](the-standby-at-a-start.md)
+- [What an hour of ids costs](an-hour-of-ids.md)
+- [What a package's check costs](what-a-packages-check-costs.md)
 
 ## Measurements
 
