@@ -40,7 +40,7 @@ So a coordinator now has at least four.
 
 A delivery wakes a **wave** of callers, and the client's next frame [should leave as the last of them has answered](client-waves.md). Otherwise it leaves by the clock, and the more frames are in flight, the later.
 But a delivery also ends a frame's flight. So that time had often just passed, and a frame left at the very moment of the delivery. The wave's commits then waited 0.8 ms for the next.
-In the simulator 55% of a busy client's releases missed their frame so. Now none does, since a wave that has begun gets an eighth of a round.
+In the simulator 55% of a busy client's releases miss their frame so. None does if a wave that has begun gets an eighth of a round, which is the commit "Let a frame wait for the callers that a delivery has just woken". **That is not in the product,** for the reason below.
 
 The old rule and the new took turns for 0.5 s each in one cluster with 500,000 records, by the commit "Time the wait for a wave alone". The p99 is the median of those of each 0.25 s, so it leaves out the collections.
 
@@ -51,6 +51,10 @@ The old rule and the new took turns for 0.5 s each in one cluster with 500,000 r
 
 That run's whole p99 at 120,000 was 13.4. A wave never ends if a caller keeps its lock, or does not ask again after a `Get`. The next frame may then leave up to an eighth of a round later than it did. We have not timed such a load.
 
+We took it out again, since `TestCommitsThatAreTooLateKeepNoOthersFromTheLink` failed once it met [that day's changes to overload](overload-first-moments.md). Each had passed alone. One of the test's two seeds served 86% of the writes, where it wants 100.
+We then tried twelve seeds, of which five ended in time. They served 86, 91, 142, 142 and 146% with the rule, and 91, 123, 139, 142 and 144 without. Keeping the old rule for rounds of 8 ms or more changed nothing.
+So the rule probably only draws that run anew, and **the product misses that test's limit on some seeds either way.** We have not found why. Mend that first, and then put the rule back.
+
 We found it only because the simulator denied the next section's idea the gain that arithmetic had promised.
 
 ## Batches that wait for a wave
@@ -58,7 +62,7 @@ We found it only because the simulator denied the next section's idea the gain t
 Batches come every 1.2 ms, and a wave's frames reach the leader about 3 ms after their batch was cut. So they just miss one, and wait 0.7 ms for the next. A leader that cut as they arrive should save 1.4 ms of a transfer.
 
 The variants took turns for 0.5 s each in one cluster, with a million records at Zipf 0.5. **The host took 0.8 cores at 120,000,** from all alike, and 0.1 in the other phases. So the second figure is the p50 less twice the time from a cut to its delivery, which is steadier.
-The commits are "Time batches that wait for the answers to the last deliveries" and "Time frames that wait for a wave that has begun". The rows after the third include it. The product has only that row's wait, since in the simulator the second row added nothing to it.
+The commits are "Time batches that wait for the answers to the last deliveries" and "Time frames that wait for a wave that has begun". The rows after the third include it. In the simulator the second row added nothing to the third's wait.
 
 | | at 120,000: p50, the rest | batches a second, busy cores | beside a held record: p50, the rest | its hand-offs a second | p50, p90 at 380,000 |
 |---|---|---|---|---|---|
@@ -98,7 +102,7 @@ The fourth row needs a private function of Go's runtime. It deserves a quiet run
 
 ## What stands in the way
 
-- **The median.** The floor's p99 is 1.37 times its median. With such a tail we would need a median of 8.2 to meet the aim, and no collection at all: the best span had 8.3 and 11.8, where the aim was 11.2. The new rule for frames reaches such a median, which leaves the collections.
+- **The median.** The floor's p99 is 1.37 times its median. With such a tail we would need a median of 8.2 to meet the aim, and no collection at all: the best span had 8.3 and 11.8, where the aim was 11.2. The rule for frames that we took out reaches such a median, which would leave the collections.
 - **The round is a chain of small steps.** It takes 2.0 ms to a certificate, of which 0.7 is the shared disk's sync, and 0.5 more to the client. No lever here shortened it beyond the noise.
 - **A held record changes hands once in a round and a frame,** which is 3.4 to 3.8 ms. No pace of batches gave over 301 a second, and the rest gave 261 to 296.
 - **In the burst the p99 is 23 away from all collections,** and 25 away from the load's alone. The aim was 21.6.

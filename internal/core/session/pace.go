@@ -39,9 +39,7 @@ func (s *Session) gatheredBy() time.Duration {
 	o := &s.outbox
 	by := o.pacer.Last() + s.gather()
 	if o.wave.begun {
-		// A delivery shortens gather, so by may have passed as the wave begins. See journal/waves-and-batches.md.
-		began := min(s.lastPart, o.pacer.Last()+longestGather)
-		return max(by, began+min(o.pacer.Round()/8, longestGather/2))
+		return max(by, min(s.lastPart, by)+s.gather()/4)
 	}
 	return by
 }
