@@ -43,6 +43,17 @@ On a machine of 32 cores, in three runs of the main job:
 
 The watchers' own process shared the machine.
 
+Those runs differ by more than the watchers cost. So `BenchmarkReaders` has them [come and go within one run](many-readers.md#measured). Each cell has three cycles, without them and then with them:
+
+| steal, cores | thousands of grants a second, flat out | a transfer's p99 at 120,000, ms | the latest event at 120,000, and flat out |
+|---|---|---|---|
+| 0 | 649, 661, 670 → 666, 660, 632 | 14, 12, 15 → 13, 12, 12 | 57 and 69 ms |
+| 0, with less rest between the phases | 634, 543, 487 → 598, 385, 506 | 15, 13, 12 → 16, 13, 18 | 47 and 56 ms |
+| 0.7, which compares nothing | 581, 504, 563 → 497, 562, 535 | 16, 16, 12 → 15, 23, 13 | 36 and 68 ms |
+| 1.8, likewise | 454, 521, 336 → 567, 327, 323 | 30, 23, 26 → 26, 26, 25 | 53 and 71 ms |
+
+The median of the six quiet cycles is 3% of the peak, and five are within 6%. The other lost 29%, where a run with no readers lost 27% in the same phase. While the watchers join, the p99 is 23 to 27 ms.
+
 **Left.**
 
 - [Many `Changes` loops](many-readers.md) are paced, so they lag where watches do not.
