@@ -78,7 +78,11 @@ Only one of the three client processes saw the 164 ms, so that pause was probabl
 
 **What is left.** On a crowded machine, whose host also took 5 to 9% of the cores, no run failed a call. But of five runs, three had a gap of 293 to 335 ms. One of those had more headroom for the collector.
 Most long gaps came while the leader collected garbage, which under a crowd it does every 2 s, and on full cores for 400 to 1,000 ms. The headroom made collections rarer, 14 in place of 35, and no shorter, so we left it.
-A link is about 60 objects to mark, and half of those are the parsed certificate that Go's TLS keeps. At a load average of 250 the case cannot run, since its clients starve.
+A link is about 60 objects to mark, and half of those are the parsed certificate that Go's TLS keeps.
+
+At load averages of 140 to 290, with the whole case on 12 cores, none of 12 runs passed. In 11 the clients' own processes stood still for over a second, which the case takes as not set up.
+A run with probes showed why: a process of 2,500 clients takes 1.4 to 2 s of processor time for one collection, and there has three threads, where 32 cores give it nine.
+That run failed no call, though 5,500 transfers took about 2 s or more. The twelfth run ended with "another witness is unwell". Its logs were not kept, so its cause is unknown.
 
 [stampede-on-two-cores](stampede-on-two-cores.md) and [wave-of-commands-fails](wave-of-commands-fails.md) fail as before, since there the clients lack the cores. So does the case of the overloaded gateway.
 

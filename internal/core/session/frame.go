@@ -85,7 +85,7 @@ func (s *Session) macs(f *wire.Frame) *wire.MACs {
 	for n := range witnesses {
 		macs.List[n] = key.MAC(witnesses[n].Key, &statement)
 	}
-	if f.Cosigned() && wire.JointMACs.In(s.file.MaxRules()) {
+	if f.Cosigned() {
 		co := f.Costatement()
 		for n := range witnesses {
 			macs.List[n] = macs.List[n].And(s.Signer.MAC(witnesses[n].Key, &co))

@@ -164,7 +164,7 @@ func belongs(f *cluster.File, shard uint16, frame *wire.Frame) bool {
 	return frame.Shard == shard && (frame.Start == nil || frame.Start.Cluster == f.ID && f.Enrolled(frame.Start.Credential(frame.Key)))
 }
 
-// told reports whether a MAC stands in for all of a frame's signatures. An earlier release's first frame has one for the enrolled key's alone.
+// told reports whether a MAC stands in for all of a frame's signatures. The enrolled key's alone leaves a cosignature to be checked.
 func told(witness *sig.PrivateKey, frame *wire.Frame, mac sig.MAC) bool {
 	statement := frame.Statement()
 	if !frame.Cosigned() {

@@ -71,7 +71,7 @@ func TestOnlyBothKeysMACsStandInForACosignature(t *testing.T) {
 		want  error
 	}{
 		"honest":                    {signed, mac(signed, worker.Key, signer), nil},
-		"an earlier release":        {signed, mac(signed, worker.Key, nil), nil},
+		"a true cosignature":        {signed, mac(signed, worker.Key, nil), nil},
 		"the joint MAC is enough":   {garbled, mac(garbled, worker.Key, signer), nil},
 		"the profile alone":         {garbled, mac(garbled, worker.Key, nil), verify.ErrFrame},
 		"the profile twice":         {garbled, mac(garbled, worker.Key, worker.Key), verify.ErrFrame},

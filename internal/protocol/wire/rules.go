@@ -185,6 +185,4 @@ const (
 	Peeks Feature = 5
 	// Posts adds Open and an Apply's Post, and lets any other shard be a pin's home. Before it, only a lower one could.
 	Posts Feature = 5
-	// JointMACs has a first frame's MACs stand in for its cosignature too.
-	JointMACs Feature = 5
 )
