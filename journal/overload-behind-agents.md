@@ -102,3 +102,8 @@ The first form broke TypeScript over TLS. A stamp's answer sent more calls from 
   A second connection for renewals, read by a timer and not by a goroutine that the network wakes, might cure that. It needs a way to name a grant from another stream.
 - With 250 ms, the agent's own session refuses a tenth to a quarter of the calls, since its rounds take 50 ms. So a worker gets what [a direct client](overload-door.md) does.
 - The three packages refuse nothing early, so their line can take a call's whole time. Their goodput under overload was not measured.
+
+## An overload that outlived its calls
+
+Once only a stamp could end an overload, a worker whose calls all stopped at once asked for no more stamps, and stayed overloaded for good. An independent reader found that.
+In `TestAnOverloadEndsThoughNoCallFollowsIt`, 1,057 of a later burst's 8,000 calls were then refused, though all had time. A worker now asks for stamps until its overload has ended, and none is refused.

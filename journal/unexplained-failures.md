@@ -49,3 +49,13 @@ It did so in three runs beside other load, and in one of three on a machine that
 
 We took it for a new bug, and ran two builds side by side on 16 cores each. 3a1a9645 failed so in two runs of three. So did the present build without [the quicker hand-offs](round-hand-offs.md) and the collector's smaller headroom.
 So it was older than those. We suspected that all clients open links to the witnesses for their first write. That was wrong: [the causes](bugs/first-calls-lose-their-grants.md) are now known and fixed, and the test is unchanged.
+
+## CI's real clocks at a load of 200
+
+Beside other work that kept 200 threads waiting for 32 cores, three kinds of test failed.
+
+| test | cause |
+|---|---|
+| `TestJobs`, `TestThroughAgents`, `TestABatchKeepsItsOrderAmongOtherCalls` and `TestANettingJobIsAllOrNothing` | Each ran out of its minute, as above. The slowest part of `TestJobs` took 47 s, and 5 s at about half that load. |
+| `TestRules2ClustersServeEveryRecordAndID` found a deleted record at the version of a forgotten one. | That fixture's retention is 45 s, and the test had run for 69. So the record was rightly forgotten. |
+| The dashboard's search for a label also showed a record of that name. | By design it shows both if its question gets no answer in 2 s. The page's own reads were taking up to 1.2 s, so we infer that. |

@@ -128,7 +128,7 @@ func (c *conn) admit(ctx context.Context) error {
 	return err
 }
 
-// sound asks for stamps for as long as requests come. Its own wait for a core counts as a part of each.
+// sound asks for stamps for as long as requests come, or an overload lasts. Its own wait for a core counts as a part of each.
 func (c *conn) sound() {
 	for more := true; more; {
 		stamp, _, err := c.link.Ask(context.Background(), &stream.Call{Kind: stream.Stamp})
@@ -285,7 +285,7 @@ func (d *door) sounded(now, behind time.Duration) (more bool) {
 	}
 	d.fitWindow(delay, lasting, passed)
 	d.callNext(now)
-	d.sounding = d.came > 0 || len(d.line) > 0 || d.overloaded && d.open > 0
+	d.sounding = d.came > 0 || len(d.line) > 0 || d.overloaded // or its state would meet a burst hours later
 	d.lastDelay, d.due = delay, now+soundEvery
 	d.stamped, d.mostOpen, d.came, d.left, d.shed = now, d.open, 0, 0, 0
 	return d.sounding

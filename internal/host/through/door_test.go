@@ -193,6 +193,23 @@ func TestAStarvedWorkerGoesOnRefusing(t *testing.T) {
 	}
 }
 
+func TestAnOverloadEndsThoughNoCallFollowsIt(t *testing.T) {
+	w := newWorld()
+	w.run(3*time.Second, 3*perTick, time.Second)
+	if w.refused == 0 {
+		t.Fatal("there was no overload")
+	}
+	if w.run(10*time.Second, 0, 0); w.sounding {
+		t.Error("an idle worker still asks for stamps")
+	}
+	const burst = 200 * perTick
+	w.served, w.refused = 0, 0
+	w.run(tick, burst, 250*tick)
+	if w.run(time.Second, 0, 0); w.served != burst {
+		t.Errorf("%d of a later burst were served, and %d refused", w.served, w.refused)
+	}
+}
+
 func TestABacklogIsNoOverload(t *testing.T) {
 	w := newWorld()
 	w.run(time.Second, perTick/2, 5*time.Second)
