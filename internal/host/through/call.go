@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/base/dbg"
 	"github.com/lockledger/lockledger/internal/host/agentlink"
 	"github.com/lockledger/lockledger/internal/host/shell"
 	"github.com/lockledger/lockledger/internal/protocol/stream"
@@ -135,6 +136,7 @@ func (k *call) Answered(a *stream.Answer, err error) {
 
 // Lost implements agentlink.Receiver.
 func (k *call) Lost() {
+	dbg.Note("LOSTtold", 0)
 	k.over()
 	k.lose()
 }

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/base/dbg"
 	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/protocol/stream"
 )
@@ -180,6 +181,7 @@ func (d *door) leave(overloaded bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.open--; overloaded {
+		dbg.Note("shed", 0)
 		d.shed++
 		d.window = max(min(d.window-1, d.open), leastWindow)
 	} else {
@@ -232,6 +234,10 @@ func (d *door) sounded(now time.Duration) (more bool) {
 	} else {
 		d.pace += (pace - d.pace) * min(passed/float64(overloadLasts/4), 1)
 	}
+	dbg.Ms("stamp", took)
+	dbg.Note("win", int64(d.window))
+	dbg.Note("open", int64(d.open))
+	dbg.Note("line", int64(len(d.line)))
 	// One slow stamp alone is a pause.
 	switch lasting := min(took, d.lastTook) - d.quickest; {
 	case lasting > slowStamp:

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/base/dbg"
 	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/host/patient"
 	"github.com/lockledger/lockledger/internal/host/started"
@@ -70,6 +71,7 @@ func (c *call) look(now moment) {
 	case c.state == sent && unwaited.Ready(c.grant):
 		c.tried(c.finish((*briefContext)(c)), now)
 	case c.state == held && unwaited.Remaining(c.grant, now.lease) == 0:
+		dbg.Note("LOSTsession", 0)
 		c.lose(now.clock)
 	}
 }
@@ -111,6 +113,7 @@ func (c *call) detach() {
 	if c.state != fresh && c.state != sent {
 		return
 	}
+	dbg.Note("detach", 0)
 	ctx, cancel := context.WithCancelCause(context.Background())
 	c.state, c.due, c.cancel = detached, 0, cancel
 	go func() {
@@ -142,6 +145,11 @@ func (c *call) run(ctx context.Context) error {
 }
 
 func (c *call) conclude(err error, now moment) {
+	if err == nil {
+dbg.Ms(c.Kind.String(), now.clock-c.asked)
+} else {
+dbg.Ms("x"+c.Kind.String(), now.clock-c.asked)
+}
 	delete(c.table.calls, c.Number)
 	if c.state, c.due, c.finish = over, 0, nil; c.request != nil {
 		c.concludeRequest(err, now)

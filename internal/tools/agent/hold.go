@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/base/dbg"
 	"github.com/lockledger/lockledger/internal/host/agentlink"
 	"github.com/lockledger/lockledger/internal/host/shell"
 	"github.com/lockledger/lockledger/internal/protocol/stream"
@@ -67,6 +68,8 @@ func (c *call) beginHold(now moment) (validMs uint32, _ error) {
 
 func (c *call) extend(now moment) error {
 	remaining := unwaited.Remaining(c.grant, now.lease)
+	dbg.Ms("age", 4500*time.Millisecond-remaining)
+	dbg.Note("open", c.table.agent.room.open.Load())
 	if remaining == 0 {
 		return lockledger.ErrLost
 	}

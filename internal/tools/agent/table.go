@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/base/dbg"
 	"github.com/lockledger/lockledger/internal/protocol/stream"
 )
 
@@ -109,6 +110,7 @@ func (t *table) sweep() {
 		switch {
 		case !isDue(c):
 		case c.state == held:
+			dbg.Note("LOSTlapsed", 0)
 			t.agent.room.lapsed.Add(1)
 			c.lose(now)
 		default:
