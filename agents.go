@@ -153,8 +153,10 @@ func (g *Grant) askAgent(ctx context.Context, how stream.Call, plan *wire.Plan) 
 	case c.closed.Load():
 		return ErrClosed
 	}
-	if err := c.agents.Refusal(ctx); err != nil {
-		return err
+	if how.Kind != stream.Acquire { // that has asked
+		if err := c.agents.Refusal(ctx); err != nil {
+			return err
+		}
 	}
 	op := wire.Op{Verb: request.Op.Verb, Claims: g.claims(), Plan: plan}
 	if op.Verb == wire.Peek {

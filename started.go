@@ -139,5 +139,10 @@ func (startedCalls) Remaining(g *Grant, now time.Duration) time.Duration {
 	return until - now
 }
 
+// Behind is about how long a new request for a shard would wait unsent.
+func (startedCalls) Behind(c *Client, shard uint16) time.Duration {
+	return c.shard(shard).session.Behind()
+}
+
 // Member returns the client's, which knows each cluster file that its sessions have adopted.
 func (startedCalls) Member(c *Client) *cluster.Member { return c.member }

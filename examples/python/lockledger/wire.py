@@ -117,7 +117,7 @@ class Request:
         if self.grant is not None and not self.fields.get("proof"):
             return {}
         if self.kind == STAMP:
-            return {"nowUs": str(U64.unpack(body)[0])}
+            return {"nowUs": str(U64.unpack_from(body)[0])}
         rows: list[Row] = []
         at = 4 if self.kind in (ACQUIRE, RENEW) else 0
         for _ in self.locks:

@@ -34,14 +34,15 @@ type Link struct {
 	maxCalls int
 	eager    *eager.Socket // if it is set, a write never waits
 
-	mu      sync.Mutex
-	last    uint32
-	open    map[uint32]awaited // calls under way, and open grants
-	out     []byte
-	spare   []byte
-	writing bool
-	closing bool // once all is written
-	err     error
+	mu        sync.Mutex
+	last      uint32
+	open      map[uint32]awaited // calls under way, and open grants
+	out       []byte
+	spare     []byte
+	writing   bool // to the socket, without the mutex
+	hasWriter bool // a goroutine has been started for out
+	closing   bool // once all is written
+	err       error
 }
 
 type awaited struct {
@@ -91,7 +92,7 @@ func (l *Link) Close() { l.fail(net.ErrClosed) }
 // CloseOnceSent is Close, after all that is queued has gone to the socket.
 func (l *Link) CloseOnceSent() {
 	l.mu.Lock()
-	writing := l.writing
+	writing := l.writing || l.hasWriter
 	l.closing = true
 	l.mu.Unlock()
 	if !writing {
@@ -151,29 +152,28 @@ func (l *Link) Drop(grant uint32) {
 
 // queue lets go of the mutex for a while.
 func (l *Link) queue(call *stream.Call) {
-	if l.out = call.Append(l.out); l.writing {
-		return
-	}
-	// A worker with one job has nothing to gather, and saves waking a thread.
-	if l.eager != nil && len(l.open) <= 2 {
+	l.out = call.Append(l.out)
+	// A worker with one job has nothing to gather, and saves waking a thread. A renewal waits for no goroutine, which new calls could keep from a core.
+	if l.eager != nil && !l.writing && (call.Kind == stream.Renew || len(l.open) <= 2 && !l.hasWriter) {
 		if call.Kind == stream.Acquire {
 			l.eager.HoldAcks()
 		}
 		l.writeLot()
 	}
-	if l.writing = len(l.out) > 0 || l.closing; l.writing {
+	if !l.hasWriter && !l.writing && (len(l.out) > 0 || l.closing) {
+		l.hasWriter = true
 		go l.write()
 	}
 }
 
-// write sends all that is queued in one piece, until nothing is.
+// write sends all that is queued in one piece, until nothing is. If another is writing, that one sees to the rest.
 func (l *Link) write() {
 	l.mu.Lock()
-	for len(l.out) > 0 {
+	for len(l.out) > 0 && !l.writing {
 		l.writeLot()
 	}
-	closing := l.closing
-	l.writing = false
+	closing := l.closing && !l.writing
+	l.hasWriter = false
 	if l.mu.Unlock(); closing {
 		l.Close()
 	}
@@ -186,7 +186,8 @@ func (l *Link) writeLot() {
 	if _, err := l.conn.Write(lot); err != nil {
 		l.fail(err)
 	}
-	if l.mu.Lock(); cap(lot) <= 1<<20 {
+	l.mu.Lock()
+	if l.writing = false; cap(lot) <= 1<<20 {
 		l.spare = lot
 	}
 }

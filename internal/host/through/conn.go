@@ -61,6 +61,7 @@ type conn struct {
 func (a *Agents) connect(ctx context.Context, n int) (*conn, error) {
 	c := &conn{agents: a, n: n, renewed: a.Member.Renewed(), left: make(chan struct{}), hung: make(chan struct{}), calls: map[*call]bool{}}
 	c.door.unsent, c.door.clock, c.door.window = a.Unsent, clock, usualWindow
+	dialled := clock()
 	err := c.dial(ctx)
 	// The agent's certificate may be from an owner whom only a later cluster file names.
 	if known := a.Member.Newest().File; errors.Is(err, cluster.ErrForeign) && ask.CatchUp(ctx, a.Member).File.Set() > known.Set() {
@@ -72,6 +73,7 @@ func (a *Agents) connect(ctx context.Context, n int) (*conn, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the agent at %s: %w", a.Addresses[n], err)
 	}
+	c.door.longestPath = clock() - dialled + mostDelay/2
 	c.room = make(chan struct{}, max(1, c.link.MaxCalls()))
 	return c, nil
 }

@@ -2,6 +2,7 @@ package through
 
 import (
 	"context"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,7 +16,9 @@ import (
 // wait in the stream and for the cores until their deadlines, and the renewals with them. See journal/overload-behind-agents.md.
 //
 // As in a session, a window bounds the requests under way, a line waits before it, and a call is refused if the line would take its time.
-// But a slow answer may be a wait for a lock. So only a slow stamp closes the window, or the agent's word that it is overloaded.
+// But a slow answer may be a wait for a lock. So the window goes by a stamp's delay, with what the agent says that it is behind.
+//
+// Only a stamp ends an overload, and never the clock. In a starved process calls and stamps come seconds apart.
 
 const (
 	// So many requests may always be under way, and a worker with fewer asks for no stamps.
@@ -24,8 +27,13 @@ const (
 	usualWindow = 1024
 	// A stream with more asks for a stamp this long after the last.
 	soundEvery = 10 * time.Millisecond
-	// A stamp is slow if it takes this much longer than the quickest.
-	slowStamp = 20 * time.Millisecond
+	// A delay is more than jitter from this much on.
+	leastDelay = 20 * time.Millisecond
+	// The window allows a delay of this share of the calls' time, since full rounds are cheaper. Renewals can bear the most.
+	shareForDelay = 10
+	mostDelay     = 200 * time.Millisecond
+	// In an overload the window grows ever faster, and after this long it doubles at each stamp.
+	doublesAfter = 320 * time.Millisecond
 	// Refusals end once nothing has shown an overload for this long.
 	overloadLasts = time.Second
 	// Once a process has more unsent calls than this, each may wait for only a share of its time, since they take memory.
@@ -35,6 +43,7 @@ const (
 	longestRefusing = 50 * time.Millisecond
 )
 
+var noSleep = os.Getenv("NOSLEEP") != ""
 var began = time.Now()
 
 // clock takes no system call, unlike that of the leases.
@@ -44,6 +53,9 @@ func clock() time.Duration { return time.Since(began) }
 type door struct {
 	unsent *atomic.Int64 // the process's
 	clock  func() time.Duration
+	// longestPath bounds the quickest stamp, or a starved process would take its own delay for the path's.
+	longestPath time.Duration
+	notice      notice
 
 	mu       sync.Mutex
 	open     int // requests that have been let in, and have no answer
@@ -52,16 +64,25 @@ type door struct {
 	sounding bool          // a goroutine asks for stamps
 	due      time.Duration // when it was to ask for the one that it awaits
 
-	quickest, lastTook time.Duration // stamps
-	pace               float64       // answers in a nanosecond
-	growth             float64       // of the window at the last stamp, as a share
-	refusesUntil       time.Duration
-	overloadedUntil    time.Duration
+	quickest, lastDelay time.Duration // of stamps
+	bearable            time.Duration // a delay, on average over the last calls
+	pace                float64       // answers in a nanosecond
+	growth              float64       // of the window at the last stamp, as a share
+	overloaded          bool
+	troubled            time.Duration // when a stamp last showed an overload, or followed a refusal
 
 	// These are of the last stamp, and since.
 	stamped          time.Duration
 	mostOpen         int
 	came, left, shed int
+}
+
+// notice is the door as new calls see it. It has no lock, since a starved caller could keep that from the stream's reader.
+type notice struct {
+	wait        atomic.Int64 // in the line, or zero if no call is to be refused
+	trip, since atomic.Int64 // since when the oldest has waited
+	refusing    atomic.Bool  // it has refused a call in this overload,
+	refused     atomic.Bool  // and since the last stamp
 }
 
 type waiter struct {
@@ -74,7 +95,9 @@ type waiter struct {
 func (a *Agents) Refusal(ctx context.Context) error {
 	c := a.current.Load()
 	if pause := c.door.refusal(ctx); pause > 0 && c.serves() {
-		time.Sleep(pause)
+		if !noSleep {
+			time.Sleep(pause)
+		}
 		return session.ErrOverloaded
 	}
 	return nil
@@ -108,11 +131,12 @@ func (c *conn) admit(ctx context.Context) error {
 // sound asks for stamps for as long as requests come. Its own wait for a core counts as a part of each.
 func (c *conn) sound() {
 	for more := true; more; {
-		if _, _, err := c.link.Ask(context.Background(), &stream.Call{Kind: stream.Stamp}); c.link.Err() != nil || err != nil {
+		stamp, _, err := c.link.Ask(context.Background(), &stream.Call{Kind: stream.Stamp})
+		if c.link.Err() != nil || err != nil {
 			c.leave()
 			return
 		}
-		if more = c.door.sounded(clock()); more {
+		if more = c.door.sounded(clock(), time.Duration(stamp.BehindMs)*time.Millisecond); more {
 			time.Sleep(soundEvery)
 		}
 	}
@@ -126,21 +150,24 @@ func (d *door) enter(ctx context.Context) (_ *waiter, sound bool) {
 		d.open++
 		return nil, false
 	}
+	now, deadline, bearable := d.clock(), time.Duration(0), mostDelay
+	if t, bounded := ctx.Deadline(); bounded {
+		deadline = t.Sub(began)
+		bearable = min(max((deadline-now)/shareForDelay, leastDelay), mostDelay)
+	}
+	d.bearable += (bearable - d.bearable) / leastWindow
 	if d.came++; !d.sounding {
-		now := d.clock()
-		sound, d.sounding, d.due, d.stamped, d.mostOpen, d.left = true, true, now, now, d.open, 0
+		sound, d.sounding, d.due, d.stamped, d.mostOpen, d.left, d.bearable = true, true, now, now, d.open, 0, bearable
 	}
 	if d.open < d.window && len(d.line) == 0 {
 		d.open++
 		d.mostOpen = max(d.mostOpen, d.open)
 		return nil, sound
 	}
-	w := &waiter{came: d.clock(), told: make(chan bool, 1)}
-	if t, bounded := ctx.Deadline(); bounded {
-		w.deadline = t.Sub(began)
-	}
+	w := &waiter{came: now, deadline: deadline, told: make(chan bool, 1)}
 	d.line = append(d.line, w)
 	d.unsent.Add(1)
+	d.post()
 	return w, sound
 }
 
@@ -154,26 +181,40 @@ func (d *door) timeFor(answers int) time.Duration {
 // refusal returns a pause if a call would lose too much of its time in the line. That is only an estimate,
 // so the oldest must bear the first refusal out, unless the process has too many to wait for that.
 func (d *door) refusal(ctx context.Context) (pause time.Duration) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if len(d.line) < leastWindow {
+	n := &d.notice
+	wait := time.Duration(n.wait.Load())
+	if wait == 0 {
 		return 0
 	}
-	now := d.clock()
 	deadline, bounded := ctx.Deadline()
-	if !bounded || now >= max(d.overloadedUntil, d.refusesUntil) {
+	if !bounded {
 		return 0
 	}
+	now, trip := d.clock(), time.Duration(n.trip.Load())
 	has := deadline.Sub(began) - now
 	mayWait, many := has/shareOfTime, d.unsent.Load() > manyUnsent
 	if !many {
-		mayWait = max(mayWait, has-4*d.trip())
+		mayWait = max(mayWait, has-4*trip)
 	}
-	if d.timeFor(len(d.line)) <= mayWait || !many && now >= d.refusesUntil && now-d.line[0].came <= mayWait/2 {
+	if wait <= mayWait || !many && !n.refusing.Load() && now-time.Duration(n.since.Load()) <= mayWait/2 {
 		return 0
 	}
-	d.refusesUntil = now + overloadLasts
-	return max(min(d.trip(), longestRefusing, has), 1)
+	if !n.refused.Load() {
+		n.refusing.Store(true)
+		n.refused.Store(true)
+	}
+	return max(min(trip, longestRefusing, has), 1)
+}
+
+// post follows each change of the line.
+func (d *door) post() {
+	var wait time.Duration
+	if d.overloaded && len(d.line) >= leastWindow {
+		wait = d.timeFor(len(d.line))
+		d.notice.trip.Store(int64(d.trip()))
+		d.notice.since.Store(int64(d.line[0].came))
+	}
+	d.notice.wait.Store(int64(wait))
 }
 
 // leave is told that a request has its answer, or was not sent.
@@ -199,7 +240,7 @@ func (d *door) callNext(now time.Duration) {
 		if d.line[0], d.line = nil, d.line[1:]; w.ended {
 			continue
 		}
-		late := w.deadline != 0 && now < d.overloadedUntil && w.deadline-now < min(2*d.trip(), now-w.came)
+		late := w.deadline != 0 && d.overloaded && w.deadline-now < min(2*d.trip(), now-w.came)
 		if w.ended = true; !late {
 			d.open++
 			d.mostOpen = max(d.mostOpen, d.open)
@@ -207,6 +248,7 @@ func (d *door) callNext(now time.Duration) {
 		d.unsent.Add(-1)
 		w.told <- !late
 	}
+	d.post()
 }
 
 func (d *door) giveUp(w *waiter) {
@@ -222,39 +264,49 @@ func (d *door) giveUp(w *waiter) {
 }
 
 // sounded takes a stamp's answer, and reports whether to ask for another.
-func (d *door) sounded(now time.Duration) (more bool) {
+func (d *door) sounded(now, behind time.Duration) (more bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	took, passed := now-d.due, float64(max(now-d.stamped, 1))
+	took, passed := now-d.due, max(now-d.stamped, 1)
 	if d.quickest == 0 || took < d.quickest || d.mostOpen <= leastWindow { // so few cause no delay
-		d.quickest = max(took, 1)
+		d.quickest = max(min(took, d.longestPath), 1)
 	}
-	if pace := float64(d.left) / passed; now >= d.overloadedUntil {
-		d.pace = (d.pace + pace) / 2
-	} else {
-		d.pace += (pace - d.pace) * min(passed/float64(overloadLasts/4), 1)
+	weight := 0.5
+	if d.overloaded {
+		weight = min(float64(passed)/float64(overloadLasts/4), 1)
+	}
+	d.pace += (float64(d.left)/float64(passed) - d.pace) * weight
+	delay := took - d.quickest + behind
+	lasting := min(delay, d.lastDelay) // one slow stamp alone is a pause
+	if d.notice.refused.Swap(false) || lasting > leastDelay || d.shed > 0 {
+		d.overloaded, d.troubled = true, now
+	} else if now-d.troubled >= overloadLasts && delay <= leastDelay {
+		d.overloaded = false
+		d.notice.refusing.Store(false)
 	}
 	dbg.Ms("stamp", took)
+	dbg.Ms("behind", behind)
 	dbg.Note("win", int64(d.window))
 	dbg.Note("open", int64(d.open))
 	dbg.Note("line", int64(len(d.line)))
-	// One slow stamp alone is a pause.
-	switch lasting := min(took, d.lastTook) - d.quickest; {
-	case lasting > slowStamp:
-		d.window = max(int(float64(min(d.window, d.open))*max(float64(slowStamp)/float64(lasting), 0.7)), leastWindow)
-		fallthrough
-	case d.shed > 0:
-		d.overloadedUntil, d.growth = now+overloadLasts, 0
-	case took-d.quickest > slowStamp:
-	case now >= d.overloadedUntil:
-		d.window = max(2*d.mostOpen, d.window-d.window/16, usualWindow)
-	case len(d.line) > 0: // ever faster, since the window may be full of waiters for locks
-		d.growth = min(d.growth+1.0/32, 1)
-		d.window += 1 + int(float64(d.open)*d.growth)
-	}
+	d.fitWindow(delay, lasting, passed)
 	d.callNext(now)
-	d.sounding = d.came > 0 || len(d.line) > 0 || d.window < usualWindow
-	d.lastTook, d.due = took, now+soundEvery
+	d.sounding = d.came > 0 || len(d.line) > 0 || d.overloaded && d.open > 0
+	d.lastDelay, d.due = delay, now+soundEvery
 	d.stamped, d.mostOpen, d.came, d.left, d.shed = now, d.open, 0, 0, 0
 	return d.sounding
+}
+
+func (d *door) fitWindow(delay, lasting, passed time.Duration) {
+	switch spare := 1 - float64(delay)/float64(d.bearable); {
+	case lasting > d.bearable: // by what is open, or each stamp would cut again while one queue drains
+		d.window, d.growth = max(min(int(float64(d.open)*max(float64(d.bearable)/float64(lasting), 0.7)), d.window), leastWindow), 0
+	case d.shed > 0:
+		d.growth = 0
+	case !d.overloaded && delay <= leastDelay:
+		d.window = max(2*d.mostOpen, d.window-d.window/16, usualWindow)
+	case spare > 0 && len(d.line) > 0: // ever faster, since the window may be full of waiters for locks
+		d.growth = min(d.growth+float64(passed)/float64(doublesAfter), 1)
+		d.window += 1 + int(float64(d.open)*d.growth*spare)
+	}
 }

@@ -34,6 +34,7 @@ type world struct {
 func newWorld() *world {
 	w := &world{now: time.Second, inRound: make([][]time.Duration, round/tick)}
 	w.unsent, w.clock, w.window = new(atomic.Int64), func() time.Duration { return w.now }, usualWindow
+	w.longestPath = mostDelay / 2
 	return w
 }
 
@@ -97,7 +98,7 @@ func (w *world) work() {
 			w.keeps--
 		case w.queue[0] != 0:
 			begun = append(begun, w.queue[0])
-		case w.sounded(w.now):
+		case w.sounded(w.now, 0):
 			w.stampDue = w.now + soundEvery
 		}
 	}

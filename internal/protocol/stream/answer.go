@@ -15,6 +15,7 @@ type Answer struct {
 	Version  uint16 // Hello
 	MaxCalls uint32 // Hello
 	NowUs    uint64 // Stamp
+	BehindMs uint32 // Stamp
 }
 
 // Record is one as a call found or left it.
@@ -97,6 +98,7 @@ func (a *Answer) code(c *codec.Coder, to Kind) {
 		codec.U32(c, &a.MaxCalls)
 	case to == Stamp:
 		codec.U64(c, &a.NowUs)
+		codec.U32(c, &a.BehindMs)
 	case to == Acquire || to == Renew:
 		codec.U32(c, &a.ValidMs)
 	}

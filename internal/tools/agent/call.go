@@ -25,6 +25,7 @@ var unwaited = started.Calls.(interface {
 	Ready(*lockledger.Grant) bool
 	GrantOf(*lockledger.Result) *lockledger.Grant
 	Remaining(*lockledger.Grant, time.Duration) time.Duration
+	Behind(*lockledger.Client, uint16) time.Duration
 	Member(*lockledger.Client) *cluster.Member
 })
 
@@ -146,10 +147,10 @@ func (c *call) run(ctx context.Context) error {
 
 func (c *call) conclude(err error, now moment) {
 	if err == nil {
-dbg.Ms(c.Kind.String(), now.clock-c.asked)
-} else {
-dbg.Ms("x"+c.Kind.String(), now.clock-c.asked)
-}
+		dbg.Ms(c.Kind.String(), now.clock-c.asked)
+	} else {
+		dbg.Ms("x"+c.Kind.String(), now.clock-c.asked)
+	}
 	delete(c.table.calls, c.Number)
 	if c.state, c.due, c.finish = over, 0, nil; c.request != nil {
 		c.concludeRequest(err, now)

@@ -69,6 +69,7 @@ func (c *call) beginRequest() {
 	case c.Has(stream.ProofFile|stream.Peek) || c.borrow(noWaiting) != nil:
 		c.await(started.Call{}, nil)
 	default:
+		c.table.needed, c.table.client = c.table.needed|c.needs, c.client
 		c.await(c.start())
 	}
 }

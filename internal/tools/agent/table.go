@@ -2,10 +2,12 @@ package agent
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/base/dbg"
 	"github.com/lockledger/lockledger/internal/protocol/stream"
 )
@@ -48,6 +50,9 @@ type table struct {
 	alarm   *time.Timer
 	alarmAt time.Duration // zero if it is not set
 	closed  bool
+	// The shards that requests have needed since a stamp last found them all idle, and the client of the last.
+	needed shardSet
+	client *lockledger.Client
 }
 
 func (t *table) init(a *Agent, from caller) {
@@ -62,7 +67,7 @@ func (t *table) take(c *call) {
 	}
 	switch c.Kind {
 	case stream.Stamp:
-		c.answer(&stream.Answer{NowUs: uint64(time.Now().UnixMicro())}, nil)
+		c.answer(&stream.Answer{NowUs: uint64(time.Now().UnixMicro()), BehindMs: t.behindMs()}, nil)
 	case stream.Renew:
 		c.renew()
 	case stream.Commit, stream.MarkDone, stream.MarkFailed, stream.Release:
@@ -70,6 +75,18 @@ func (t *table) take(c *call) {
 	default:
 		c.beginRequest()
 	}
+}
+
+// behindMs tells a caller how long its requests wait here unsent. It cannot see that, since a slow answer may be a wait for a lock.
+func (t *table) behindMs() uint32 {
+	var longest time.Duration
+	for shard := range t.needed.each() {
+		longest = max(longest, unwaited.Behind(t.client, shard))
+	}
+	if longest == 0 {
+		t.needed = 0
+	}
+	return uint32(min(milliseconds(longest), math.MaxUint32))
 }
 
 // setDue has the sweep come to a call at that time, or never if it is zero.
