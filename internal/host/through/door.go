@@ -3,6 +3,7 @@ package through
 import (
 	"context"
 	"os"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -43,7 +44,8 @@ const (
 	longestRefusing = 50 * time.Millisecond
 )
 
-var noSleep = os.Getenv("NOSLEEP") != ""
+var mostPausing, _ = strconv.ParseInt(os.Getenv("PAUSING"), 10, 64)
+var pausing atomic.Int64
 var began = time.Now()
 
 // clock takes no system call, unlike that of the leases.
@@ -95,9 +97,10 @@ type waiter struct {
 func (a *Agents) Refusal(ctx context.Context) error {
 	c := a.current.Load()
 	if pause := c.door.refusal(ctx); pause > 0 && c.serves() {
-		if !noSleep {
+		if pausing.Add(1) <= mostPausing {
 			time.Sleep(pause)
 		}
+		pausing.Add(-1)
 		return session.ErrOverloaded
 	}
 	return nil
