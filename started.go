@@ -139,7 +139,7 @@ func (startedCalls) Remaining(g *Grant, now time.Duration) time.Duration {
 	return until - now
 }
 
-// Behind is about how long a new request for a shard would wait unsent.
+// Behind is how long requests for a shard wait unsent.
 func (startedCalls) Behind(c *Client, shard uint16) time.Duration {
 	return c.shard(shard).session.Behind()
 }

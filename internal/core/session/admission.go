@@ -42,6 +42,7 @@ type door struct {
 	closed    atomic.Bool // the last read was refused
 	shedsUpTo atomic.Int64
 	refused   atomic.Uint64
+	behind    atomic.Int64
 	gained    atomic.Int64  // unsent requests beyond the backlog, which are its part of Config.Unsent
 	at        time.Duration // the last turn
 	backlog   int           // the fewest that have been unsent since answers began to find the window full
@@ -214,6 +215,7 @@ func (s *Session) goOnShedding() {
 func (s *Session) stepDoor() {
 	o := &s.outbox
 	d := &o.door
+	s.showBehind()
 	if d.refused.Load() > 0 {
 		for range d.refused.Swap(0) {
 			s.shed()

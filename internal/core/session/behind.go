@@ -2,15 +2,15 @@ package session
 
 import "time"
 
-// Behind is about how long a new request would wait unsent because the servers are full. It is zero in an outage. Any goroutine may call it.
-func (s *Session) Behind() (wait time.Duration) {
-	d := &s.outbox.door
-	if d.round.Load() == 0 {
-		return 0
+// Behind is how long the oldest unsent request has waited for servers that are full. An outage does not count. Any goroutine may call it.
+func (s *Session) Behind() time.Duration { return time.Duration(s.outbox.door.behind.Load()) }
+
+func (s *Session) showBehind() {
+	var longest time.Duration
+	for _, queue := range s.outbox.requests {
+		if len(queue) > 0 {
+			longest = max(longest, s.waitedAmidAnswers(queue[0]))
+		}
 	}
-	for class := range d.lines {
-		l := &d.lines[class]
-		wait = max(wait, time.Duration(l.length.Load()*l.each.Load()))
-	}
-	return wait
+	s.outbox.door.behind.Store(int64(longest))
 }

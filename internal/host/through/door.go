@@ -2,8 +2,7 @@ package through
 
 import (
 	"context"
-	"os"
-	"strconv"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,12 +39,12 @@ const (
 	// Once a process has more unsent calls than this, each may wait for only a share of its time, since they take memory.
 	manyUnsent  = 16 << 10
 	shareOfTime = 4
-	// A refusal takes a trip, so that no loop can spin on them, but no longer than this.
-	longestRefusing = 50 * time.Millisecond
+	// One refusal in so many pauses, so that no loop can spin on them. If all did, the sleepers' stacks would starve the process.
+	pausesOneIn = 8
+	// That takes as many trips, but no longer than this.
+	longestRefusing = 200 * time.Millisecond
 )
 
-var mostPausing, _ = strconv.ParseInt(os.Getenv("PAUSING"), 10, 64)
-var pausing atomic.Int64
 var began = time.Now()
 
 // clock takes no system call, unlike that of the leases.
@@ -97,10 +96,9 @@ type waiter struct {
 func (a *Agents) Refusal(ctx context.Context) error {
 	c := a.current.Load()
 	if pause := c.door.refusal(ctx); pause > 0 && c.serves() {
-		if pausing.Add(1) <= mostPausing {
+		if rand.N(pausesOneIn) == 0 { //nolint:gosec // no secret
 			time.Sleep(pause)
 		}
-		pausing.Add(-1)
 		return session.ErrOverloaded
 	}
 	return nil
@@ -206,7 +204,7 @@ func (d *door) refusal(ctx context.Context) (pause time.Duration) {
 		n.refusing.Store(true)
 		n.refused.Store(true)
 	}
-	return max(min(trip, longestRefusing, has), 1)
+	return max(min(pausesOneIn*trip, longestRefusing, has), 1)
 }
 
 // post follows each change of the line.
@@ -301,15 +299,19 @@ func (d *door) sounded(now, behind time.Duration) (more bool) {
 }
 
 func (d *door) fitWindow(delay, lasting, passed time.Duration) {
-	switch spare := 1 - float64(delay)/float64(d.bearable); {
+	growth := 0.0
+	switch {
 	case lasting > d.bearable: // by what is open, or each stamp would cut again while one queue drains
-		d.window, d.growth = max(min(int(float64(d.open)*max(float64(d.bearable)/float64(lasting), 0.7)), d.window), leastWindow), 0
+		d.window = max(min(int(float64(d.open)*max(float64(d.bearable)/float64(lasting), 0.7)), d.window), leastWindow)
 	case d.shed > 0:
-		d.growth = 0
 	case !d.overloaded && delay <= leastDelay:
 		d.window = max(2*d.mostOpen, d.window-d.window/16, usualWindow)
-	case spare > 0 && len(d.line) > 0: // ever faster, since the window may be full of waiters for locks
-		d.growth = min(d.growth+float64(passed)/float64(doublesAfter), 1)
-		d.window += 1 + int(float64(d.open)*d.growth*spare)
+	case len(d.line) == 0:
+	case delay <= leastDelay: // ever faster, since the window may be full of waiters for locks
+		growth = min(d.growth+float64(passed)/float64(doublesAfter), 1)
+		d.window += 1 + int(float64(d.open)*growth)
+	case delay < d.bearable: // slowly, since the delay shows only once it has passed
+		d.window += 1 + int(float64(d.open)*(1-float64(delay)/float64(d.bearable))*min(float64(passed)/float64(2*d.bearable), 1))
 	}
+	d.growth = growth
 }
