@@ -3,6 +3,7 @@ package through
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -16,7 +17,7 @@ const (
 	round   = 10 * tick
 )
 
-// world has a door before one queue, which stamps share with requests. Its time is simulated.
+// world has a door before one queue, which stamps share with requests unless it is in the agent. Its time is simulated.
 type world struct {
 	door
 	now      time.Duration
@@ -25,7 +26,9 @@ type world struct {
 	waiters  []*waiter
 	stampDue time.Duration
 	stalled  bool
-	keeps    int // so many more requests wait for a lock
+	inAgent  bool
+	sent     []time.Duration // when each in the agent's queue was
+	keeps    int             // so many more requests wait for a lock
 
 	served, refused, mostWaiting int
 	longestQueue                 time.Duration
@@ -65,13 +68,28 @@ func (w *world) run(span time.Duration, calls int, has time.Duration) {
 			}
 		}
 		w.wakeWaiters()
-		if w.now == w.stampDue {
+		if w.inAgent {
+			w.stampAtOnce()
+		} else if w.now == w.stampDue {
 			w.queue = append(w.queue, 0)
 		}
 		if !w.stalled {
 			w.work()
 		}
 		w.mostWaiting, w.longestQueue = max(w.mostWaiting, len(w.waiters)), max(w.longestQueue, time.Duration(len(w.queue)/perTick)*tick)
+	}
+}
+
+func (w *world) stampAtOnce() {
+	for len(w.sent) < len(w.queue) {
+		w.sent = append(w.sent, w.now)
+	}
+	var behind time.Duration
+	if len(w.sent) > 0 {
+		behind = w.now - w.sent[0]
+	}
+	if w.sent = w.sent[min(len(w.sent), perTick):]; w.now == w.stampDue && w.sounded(w.now, behind) {
+		w.stampDue = w.now + soundEvery
 	}
 }
 
@@ -115,25 +133,63 @@ func TestAnOverloadedWorkerKeepsItsGoodputAndItsRenewals(t *testing.T) {
 	lengthy.Test(t)
 	for _, has := range []time.Duration{250 * time.Millisecond, 5 * time.Second} {
 		for _, times := range []int{3, 10} {
-			t.Run(fmt.Sprint(times, " times with ", has), func(t *testing.T) {
-				w := newWorld()
-				w.run(time.Second, perTick/2, has)
-				for range 5 {
-					w.served = 0
-					if w.run(2*time.Second, times*perTick, has); w.served < 2000*perTick*85/100 {
-						t.Errorf("it has served %d of %d", w.served, 2000*perTick)
-					}
-				}
-				if w.refused == 0 || w.longestQueue > 400*time.Millisecond || w.mostWaiting > 200_000 {
-					t.Errorf("%d were refused, a renewal could wait for %v, and %d calls waited", w.refused, w.longestQueue, w.mostWaiting)
-				}
-				w.run(4*time.Second, perTick/2, has)
-				w.served, w.refused = 0, 0
-				if w.run(time.Second, perTick/2, has); w.served != 1000*perTick/2 || w.window < usualWindow {
-					t.Errorf("afterwards it serves %d, with a window of %d", w.served, w.window)
-				}
-			})
+			t.Run(fmt.Sprint(times, " times with ", has), func(t *testing.T) { overload(t, newWorld(), times, has) })
 		}
+	}
+}
+
+func TestAWorkerLeavesLittleWorkWithAnAgentWhoseServersAreFull(t *testing.T) {
+	lengthy.Test(t)
+	for _, has := range []time.Duration{250 * time.Millisecond, 5 * time.Second} {
+		for _, times := range []int{3, 10} {
+			w := newWorld()
+			w.inAgent = true
+			t.Run(fmt.Sprint(times, " times with ", has), func(t *testing.T) { overload(t, w, times, has) })
+		}
+	}
+}
+
+func overload(t *testing.T, w *world, times int, has time.Duration) {
+	w.run(time.Second, perTick/2, has)
+	for range 5 {
+		w.served = 0
+		if w.run(2*time.Second, times*perTick, has); w.served < 2000*perTick*85/100 {
+			t.Errorf("it has served %d of %d", w.served, 2000*perTick)
+		}
+	}
+	if w.refused == 0 || w.longestQueue > 400*time.Millisecond || w.mostWaiting > 200_000 {
+		t.Errorf("%d were refused, a renewal could wait for %v, and %d calls waited", w.refused, w.longestQueue, w.mostWaiting)
+	}
+	w.run(4*time.Second, perTick/2, has)
+	w.served, w.refused = 0, 0
+	if w.run(time.Second, perTick/2, has); w.served != 1000*perTick/2 || w.window < usualWindow {
+		t.Errorf("afterwards it serves %d, with a window of %d", w.served, w.window)
+	}
+}
+
+// Each of its goroutines runs once in two seconds: those that start calls, then those that have answers, then the one that asks for stamps.
+func TestAStarvedWorkerGoesOnRefusing(t *testing.T) {
+	w := newWorld()
+	w.run(time.Second, perTick/2, 5*time.Second)
+	for pass := range 12 {
+		for range 50_000 {
+			if call := (until{at: w.now + 5*time.Second}); w.refusal(call) == 0 {
+				w.enter(call)
+			}
+		}
+		if pass >= 5 && (len(w.line) > manyUnsent+1 || w.window >= usualWindow) {
+			t.Errorf("in pass %d, %d calls wait before a window of %d", pass, len(w.line), w.window)
+		}
+		w.now += 2 * time.Second
+		for _, waits := range slices.Clone(w.line) {
+			if waits.deadline <= w.now && !waits.ended {
+				w.giveUp(waits)
+			}
+		}
+		for range w.open {
+			w.leave(false)
+		}
+		w.sounded(w.now, 0)
 	}
 }
 
