@@ -106,6 +106,7 @@ export class Cluster {
 
   /** The shard that keeps a record. */
   shardOf(name: Buffer): number {
+    if (this.shards.length === 1) return 0;
     const tag = /^[^{]*\{([^}]+)\}/.exec(name.toString("latin1"))?.[1];
     return Number(sha256(tag ? Buffer.from(tag, "latin1") : name).readBigUInt64BE() % BigInt(this.shards.length));
   }

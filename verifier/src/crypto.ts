@@ -1,5 +1,5 @@
 // Digests, signatures and trees.
-import { createPublicKey, hash, verify } from "node:crypto";
+import { createPublicKey, hash, type KeyObject, verify } from "node:crypto";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import type { Reader } from "./reader.js";
 
@@ -11,6 +11,7 @@ const hashes = new WeakMap<Buffer, Buffer>();
 
 /** For a value that many grants may share. Hashing it for each would let a small piece take minutes. */
 export function hashOnce(value: Buffer): Buffer {
+  if (value.length <= 512) return sha256(value); // that is quicker than to remember it
   const known = hashes.get(value) ?? sha256(value);
   hashes.set(value, known);
   return known;
@@ -24,9 +25,17 @@ export const digest = (version: number, domain: string, cluster: Buffer, ...mess
 export const publicKey = (key: Buffer) =>
   createPublicKey({ format: "jwk", key: { kty: "OKP", crv: "Ed25519", x: key.toString("base64url") } });
 
+const publicKeys = new WeakMap<Buffer, KeyObject>();
+
+function knownKey(key: Buffer): KeyObject {
+  const known = publicKeys.get(key) ?? publicKey(key);
+  publicKeys.set(key, known);
+  return known;
+}
+
 /** Node's own check is twenty times as fast. All that it accepts is valid, but it refuses some that is valid too. */
 export const verifies = (key: Buffer, digest: Buffer, signature: Buffer): boolean =>
-  verify(null, digest, publicKey(key), signature) || ed25519.verify(signature, digest, key, { zip215: true });
+  verify(null, digest, knownKey(key), signature) || ed25519.verify(signature, digest, key, { zip215: true });
 
 /** Whether the key is the canonical encoding of a point of order exactly L. */
 export function isSound(key: Buffer): boolean {

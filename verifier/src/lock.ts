@@ -1,6 +1,6 @@
 // Entries and the lock rules.
 import { hashOnce, sha256, zeroHash } from "./crypto.js";
-import { int, must, type Reader, successor, within } from "./reader.js";
+import { must, type Reader, Refusal, successor, within } from "./reader.js";
 
 const [queued, taken, granted, read] = [1, 2, 3, 7];
 export const applied = 8;
@@ -41,26 +41,44 @@ function versionAndFloor(either: bigint, next: bigint): [bigint, bigint] {
   return both;
 }
 
-export function readEntry(r: Reader): Entry {
-  const [step, prev, content, either, next] = [readKindAndMode(r), r.hash(), r.hash(), r.u64(), r.u64()];
-  const [version, floor] = versionAndFloor(either, next);
-  const readTicket = () => {
-    const distance = BigInt(r.u32());
-    must(distance < next, "malformed", "a ticket is below 1");
-    return distance && next - distance;
-  };
-  const [ticket, oldest, oldestExclusive, granted] = [readTicket(), readTicket(), readTicket(), readTicket()];
-  const [holders, op, claim, latestSend] = [r.u32(), r.u64(), r.u16(), r.i64()];
-  const after = { content, version, floor, next, oldest, oldestExclusive, granted, holders, latestSend };
-  return { ...step, ticket, op, claim, prev, after };
+function readTicket(r: Reader, next: bigint): bigint {
+  const distance = BigInt(r.u32());
+  must(distance < next, "malformed", "a ticket is below 1");
+  return distance && next - distance;
 }
 
+// A worker runs all this for each call. V8 is slow to spread an object into a larger one, so each lists its fields.
+
+export function readEntry(r: Reader): Entry {
+  const [{ kind, mode }, prev, content, either, next] = [readKindAndMode(r), r.hash(), r.hash(), r.u64(), r.u64()];
+  const [version, floor] = versionAndFloor(either, next);
+  const [ticket, oldest] = [readTicket(r, next), readTicket(r, next)];
+  const [oldestExclusive, granted] = [readTicket(r, next), readTicket(r, next)];
+  const [holders, op, claim, latestSend] = [r.u32(), r.u64(), r.u16(), r.i64()];
+  const after = { content, version, floor, next, oldest, oldestExclusive, granted, holders, latestSend };
+  return { kind, mode, ticket, op, claim, prev, after };
+}
+
+const encoding = Buffer.alloc(119);
+/** Its integers wrap around. */
+const fields = new DataView(encoding.buffer, encoding.byteOffset, encoding.length);
+
 export function entryHash({ kind, mode, ticket, op, claim, prev, after: s }: Entry): Buffer {
-  const distances = [ticket, s.oldest, s.oldestExclusive, s.granted].map((t) => int(4, t && s.next - t));
-  const floored = s.version ? s.version + isRestored : s.floor + isFloor;
-  const either = s.floor ? floored : s.version;
-  const state = [s.content, int(8, either), int(8, s.next), ...distances, int(4, s.holders)];
-  return sha256(int(1, (kind << 4) | mode), prev, ...state, int(8, op), int(2, claim), int(8, s.latestSend));
+  const distance = (t: bigint) => Number(t && BigInt.asUintN(32, s.next - t));
+  fields.setUint8(0, (kind << 4) | mode);
+  encoding.set(prev, 1);
+  encoding.set(s.content, 33);
+  fields.setBigUint64(65, s.floor ? (s.version ? s.version + isRestored : s.floor + isFloor) : s.version);
+  fields.setBigUint64(73, s.next);
+  fields.setUint32(81, distance(ticket));
+  fields.setUint32(85, distance(s.oldest));
+  fields.setUint32(89, distance(s.oldestExclusive));
+  fields.setUint32(93, distance(s.granted));
+  fields.setUint32(97, s.holders);
+  fields.setBigUint64(101, op);
+  fields.setUint16(109, claim);
+  fields.setBigInt64(111, s.latestSend);
+  return sha256(encoding);
 }
 
 export const isGrant = ({ kind }: { kind: number }): boolean => kind === granted || draws(kind);
@@ -78,50 +96,54 @@ export type Item = Entry & { before?: Summary };
 export function readItem(r: Reader): Item {
   const kind = within((r.peek() ?? 0) >> 4, 1, applied);
   if (!isGrant({ kind })) return readEntry(r);
-  const step = { ...readKindAndMode(r), ticket: r.u64(), op: r.u64(), claim: r.u16() };
+  const [{ mode }, ticket, op, claim] = [readKindAndMode(r), r.u64(), r.u64(), r.u16()];
   const [latestSend, predecessor] = [r.i64(), readEntry(r)];
   const before = predecessor.after;
   const follows = draws(kind) ? latestSend >= before.latestSend : latestSend === before.latestSend;
   must(follows, "malformed", "a grant's latest send time does not follow");
-  const after = { ...draw(before, step), granted: step.ticket, latestSend };
+  const after = draw(before, { kind, mode, ticket });
+  [after.granted, after.latestSend] = [ticket, latestSend];
   if (!passes(kind)) after.holders = (before.holders + 1) >>> 0;
-  if (passes(kind) && after.oldest === step.ticket) after.oldest = 0n;
-  if (passes(kind) && after.oldestExclusive === step.ticket) after.oldestExclusive = 0n;
+  if (passes(kind) && after.oldest === ticket) after.oldest = 0n;
+  if (passes(kind) && after.oldestExclusive === ticket) after.oldestExclusive = 0n;
   if (kind === applied) {
     [after.version, after.floor, after.content] = [versionAfter(before), 0n, r.hash()];
   }
-  return { ...step, prev: entryHash(predecessor), after, before };
+  return { kind, mode, ticket, op, claim, prev: entryHash(predecessor), after, before };
 }
 
 /** The version that a write gives. */
 export const versionAfter = ({ version, floor }: Summary): bigint => successor(version > floor ? version : floor);
 
+/** Returns a new summary, with the step's ticket drawn if it draws one. */
 function draw(s: Summary, { kind, mode }: Step): Summary {
-  if (!draws(kind)) return s;
-  const oldestExclusive = s.oldestExclusive || (mode === exclusive ? s.next : 0n);
-  return { ...s, oldest: s.oldest || s.next, oldestExclusive, next: successor(s.next) };
+  const drawn = { ...s };
+  if (draws(kind)) {
+    drawn.oldest ||= s.next;
+    drawn.oldestExclusive ||= mode === exclusive ? s.next : 0n;
+    drawn.next = successor(s.next);
+  }
+  return drawn;
 }
 
 /** Refuses a grant that the summary before it forbids. */
 export function judge(before: Summary, step: Step): void {
   const { kind, mode, ticket: t } = step;
-  must(
-    ((mode === shared && kind !== applied) || mode === exclusive) && t !== 0n,
-    "ticket",
-    `ticket ${t} in mode ${mode} cannot exist`,
-  );
-  const grant = `${mode === shared ? "shared" : "exclusive"} ticket ${t} was granted`;
-  must(!draws(kind) || t === before.next, "ticket", `${grant} at once when ticket ${before.next} was to be drawn`);
+  const exists = ((mode === shared && kind !== applied) || mode === exclusive) && t !== 0n;
+  if (!exists) throw new Refusal("ticket", `ticket ${t} in mode ${mode} cannot exist`);
+  const refusal = (failure: string, how: string) =>
+    new Refusal(failure, `${mode === shared ? "shared" : "exclusive"} ticket ${t} was granted ${how}`);
+  if (draws(kind) && t !== before.next) throw refusal("ticket", `at once when ticket ${before.next} was to be drawn`);
   const s = draw(before, step);
-  must(s.granted < t, "passed-over", `${grant} after ticket ${s.granted}`);
-  must(mode === shared || s.holders === 0, "conflict", `${grant} while the lock was held`);
+  if (s.granted >= t) throw refusal("passed-over", `after ticket ${s.granted}`);
+  if (mode !== shared && s.holders !== 0) throw refusal("conflict", "while the lock was held");
   const blocker = mode === exclusive ? s.oldest : s.oldestExclusive;
   if (0n < blocker && blocker < t) {
-    must(blocker > s.granted, "conflict", `${grant} while ticket ${blocker} held the lock`);
-    must(false, "jumped", `${grant} while the earlier ticket ${blocker} still waited`);
+    if (blocker <= s.granted) throw refusal("conflict", `while ticket ${blocker} held the lock`);
+    throw refusal("jumped", `while the earlier ticket ${blocker} still waited`);
   }
-  must(t < s.next && s.oldest !== 0n && s.oldest <= t, "ticket", `${grant} but was not open`);
-  must((mode === exclusive) === (s.oldestExclusive === t), "ticket", `${grant} but was not open in that mode`);
+  if (t >= s.next || s.oldest === 0n || s.oldest > t) throw refusal("ticket", "but was not open");
+  if ((mode === exclusive) !== (s.oldestExclusive === t)) throw refusal("ticket", "but was not open in that mode");
 }
 
 export const readValue = (r: Reader) => r.optional(() => r.bytes());
@@ -135,7 +157,7 @@ export const shows = (item: Item): Summary => item.before ?? item.after;
 
 export function checkContent({ version, content: hash }: Summary, content: Content): void {
   const current = (version > 0n || !content.value) && sha256(valueHash(content), content.name).equals(hash);
-  must(current, "value", `the name or value shown is not that of version ${version}`);
+  if (!current) throw new Refusal("value", `the name or value shown is not that of version ${version}`);
 }
 
 export function checkItem(item: Item, content: Content): void {

@@ -50,12 +50,14 @@ export class Checked {
     public form: Form,
     readonly nonce: Buffer,
   ) {
-    this.#tickets = form.claims.map((claim, at) => ({ ...claim, at }));
+    this.#tickets = form.claims.map(({ name, mode, issued }, at) => {
+      return { name, mode, issued, at, grant: undefined, end: undefined };
+    });
     for (const ticket of this.#tickets) {
       const shard = this.#cluster.shardOf(ticket.name);
       const leg = this.#legs.find((leg) => leg.shard === shard);
       if (leg) leg.tickets.push(ticket);
-      else this.#legs.push({ shard, tickets: [ticket] });
+      else this.#legs.push({ shard, tickets: [ticket], echo: undefined });
     }
     this.#legs.sort((a, b) => a.shard - b.shard);
   }

@@ -56,6 +56,7 @@ function shortDigest(parts: Buffer[], size: number): Buffer {
 }
 
 export const withEnding = (ending: number, memo: Buffer) => Buffer.concat([Buffer.of(ending), memo.subarray(1)]);
+const noMemo: Buffer = Buffer.alloc(0);
 export const calledOff = withEnding(3, Buffer.alloc(12));
 /** What an id remembers if it was called off when it may have been forgotten. */
 export const unclear = Buffer.concat([Buffer.of(0), shortDigest([], 6), Buffer.alloc(5)]);
@@ -89,13 +90,13 @@ export function formOf({ method, locks, changes = [], once, issued, noWait = fal
   const all = changes.reduce((sum, { value }) => sum + (value?.length ?? 0), asked);
   must(all <= maxAsked, "too-large", `names and values, with 32 bytes for each record, may have ${maxAsked} bytes`);
   const hasLongValues = all - asked >= 512;
-  return { ...formWith(claims, method, noWait), turn: hasLongValues ? undefined : turn, peek };
+  return Object.assign(formWith(claims, method, noWait), { turn: hasLongValues ? undefined : turn, peek });
 }
 
 /** Works out the memo of sorted claims. */
 export function formWith(claims: Claim[], method: string, noWait: boolean) {
   const [records, applies] = [claims.filter((claim) => !isID(claim)), method === "Apply" || method === "CallOff"];
-  let [memo, job] = [Buffer.alloc(0), Buffer.alloc(0)] as [Buffer, Buffer];
+  let [memo, job] = [noMemo, noMemo];
   if (records.length === 0) {
     memo = job = applies ? calledOff : withEnding(5, unclear);
   } else if (records.length < claims.length) {
