@@ -1,13 +1,16 @@
 package lockledger;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import lockledger.AgentException.Code;
@@ -148,10 +151,27 @@ public final class Grant implements AutoCloseable {
       endedBy = endedBy == 0 ? Wire.RELEASE : endedBy;
       over.complete(null);
       if (!hold.ended.isDone()) {
-        hold.stream().release(hold).exceptionally(gone -> null).completeOnTimeout(null, 5000, MILLISECONDS).join();
+        awaitBriefly(hold.stream().release(hold));
       }
     } finally {
       saving.unlock();
+    }
+  }
+
+  /** Waits through an interrupt. It has no timer, whose queue all threads would share. */
+  private static void awaitBriefly(Future<?> answer) {
+    boolean interrupted = false;
+    for (long until = System.nanoTime() + Stream.BRIEF_NS; !answer.isDone() && until - System.nanoTime() > 0; ) {
+      try {
+        answer.get(until - System.nanoTime(), NANOSECONDS);
+      } catch (InterruptedException e) {
+        interrupted = true;
+      } catch (ExecutionException | TimeoutException e) {
+        break;
+      }
+    }
+    if (interrupted) {
+      Thread.currentThread().interrupt();
     }
   }
 

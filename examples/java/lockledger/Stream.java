@@ -77,6 +77,7 @@ final class Stream {
     final Hold hold;
     Bytes body; // until it is sent
     long sent;
+    Hold granted;
 
     Call(int kind, int number, Bytes body, Hold hold) {
       this.kind = kind;
@@ -252,7 +253,16 @@ final class Stream {
     }
   }
 
-  private synchronized void receive(int kind, int own, Bytes body) {
+  private void receive(int kind, int own, Bytes body) {
+    Call call = note(kind, own, body);
+    // Outside the monitor, since the thread that this wakes may take the reader's core.
+    if (call != null && !call.complete(new Answer(kind == Wire.FAILED, body, call.granted)) && call.granted != null) {
+      release(call.granted);
+    }
+  }
+
+  /** Returns the call that a message answers, or null. */
+  private synchronized Call note(int kind, int own, Bytes body) {
     heard = Clock.now();
     quietTicks = 0;
     boolean failed = kind == Wire.FAILED;
@@ -265,12 +275,9 @@ final class Stream {
         forget(hold);
       }
       if (hold != call.hold) {
-        holds.put(own, hold);
+        holds.put(own, call.granted = hold);
       }
       calls.remove(own);
-      if (!call.complete(new Answer(failed, body, hold == call.hold ? null : hold)) && hold != call.hold) {
-        release(hold);
-      }
     } else if (failed) {
       AgentException refusal = Wire.failure(body).error();
       end(refusal.getMessage(), refusal.code() == Code.PERMISSION_DENIED ? Code.PERMISSION_DENIED : null);
@@ -279,6 +286,7 @@ final class Stream {
     } else if (kind == Wire.STOPPING) {
       retired = true;
     }
+    return call;
   }
 
   private void forget(Hold hold) {

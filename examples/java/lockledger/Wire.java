@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static lockledger.checks.Bytes.join;
 import static lockledger.checks.Bytes.number;
 
+import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +21,8 @@ final class Wire {
   static final int DONE = 128, FAILED = 129, LOST = 130, STOPPING = 131;
   static final Bytes NO_OPTIONS = Bytes.zeros(2);
   private static final SecureRandom NONCES = new SecureRandom();
+  /** Each thread draws its nonces in lots, since all share the generator's lock. */
+  private static final ThreadLocal<ByteBuffer> DRAWN = ThreadLocal.withInitial(() -> ByteBuffer.allocate(256).flip());
   private static final long NO_VALUE = 0xFFFFFFFFL;
 
   /** The body of a Failed. */
@@ -40,8 +43,12 @@ final class Wire {
   }
 
   static Bytes newNonce() {
+    ByteBuffer drawn = DRAWN.get();
+    if (!drawn.hasRemaining()) {
+      NONCES.nextBytes(drawn.clear().array());
+    }
     var nonce = new byte[16];
-    NONCES.nextBytes(nonce);
+    drawn.get(nonce);
     return Bytes.copyOf(nonce);
   }
 
