@@ -3,6 +3,7 @@ package drill
 import (
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -16,9 +17,9 @@ import (
 
 // The overload and its targets, as shares of the capacity.
 const (
-	surgeLoad, lightLoad = 3, 0.3
-	leastOffered         = 2.7
-	leastSucceeding      = 0.7
+	lightLoad       = 0.3
+	leastOffered    = 2.7
+	leastSucceeding = 0.7
 	// Service is normal while this share of each tick's jobs succeeds.
 	normalShare  = 0.99
 	normalWithin = 2 * time.Second
@@ -30,7 +31,9 @@ const (
 )
 
 // OverloadCores is how many cores the scenario overload needs.
-const OverloadCores = 8
+const OverloadCores = 2
+
+var surgeLoad, _ = strconv.ParseFloat(os.Getenv("SURGE"), 64)
 
 // Overload is what that scenario measured.
 type Overload struct {
@@ -61,14 +64,21 @@ func confine(options *local.Options) error {
 		cores = append(cores, strconv.FormatUint(core, 10))
 	}
 	options.Env = append(options.Env, fmt.Sprint("GOMAXPROCS=", len(cores)))
-	options.Command = func(_ string, argv []string) []string {
+	options.Command = func(name string, argv []string) []string {
+		cores := strings.Split(os.Getenv("NODES"), ",")
+		if slices.Contains(argv, "agent") {
+			cores = strings.Split(os.Getenv("AGENT"), ",")
+		}
+		argv = append([]string{"env", fmt.Sprint("GOMAXPROCS=", max(2, len(cores)))}, argv...)
 		return append([]string{"taskset", "--cpu-list", strings.Join(cores, ",")}, argv...)
 	}
 	return nil
 }
 
 func overload(r *run)        { overloadWith(r, 250*time.Millisecond) }
-func overloadPatient(r *run) { overloadWith(r, 2*time.Second) }
+func overloadPatient(r *run) { overloadWith(r, patient) }
+
+var patient, _ = time.ParseDuration(os.Getenv("PATIENT"))
 
 func overloadWith(r *run, deadline time.Duration) {
 	s, err := r.load.NewSurge(r.ctx, deadline)
@@ -99,6 +109,10 @@ func overloadWith(r *run, deadline time.Duration) {
 }
 
 func measureOverload(capacity float64, surge, calm []load.Tally) *Overload {
+	for _, t := range surge {
+		fmt.Printf("%.0f/%.0f ", 200*float64(t.Succeeded)/capacity, 200*float64(t.Started)/capacity)
+	}
+	fmt.Println("SHARES")
 	o := &Overload{Capacity: capacity, Succeeded: surgeLoad}
 	for window := range slices.Chunk(surge, windowTicks) {
 		var succeeded float64
@@ -121,7 +135,7 @@ func (o *Overload) judge(r *Report) {
 		r.fail("overload: %d pieces of evidence name an honest coordinator; the target is none", r.Complaints)
 	}
 	if o.Offered < leastOffered {
-		r.miss("overload: only %.1f times the capacity could be offered; the target is %d", o.Offered, surgeLoad)
+		r.miss("overload: only %.1f times the capacity could be offered; the target is %v", o.Offered, surgeLoad)
 	}
 	if o.Succeeded < leastSucceeding {
 		r.miss("overload: %.0f%% of the capacity succeeded; the target is %.0f%%", 100*o.Succeeded, 100*leastSucceeding)
