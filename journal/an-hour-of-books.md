@@ -7,7 +7,7 @@ The load was the main job with an id on each transfer: 3 million records, 433 mi
 The build was from before the book's stages ran side by side.
 
 **The cluster did not serve the burst.** It held 120,000 a second for 50 minutes, with a p99 of 565 ms in the first 30. It served 105,000 in the burst, and fell behind in the last ten minutes, so 7.5 million jobs never began. No call failed.
-Why is not known: the hosts took the most then, and each node had grown from 1.8 to 4 GB with the hour's ids. The most that the keepers met was 137,000 a second for two minutes.
+The hosts took the most then, and each node had grown from 1.8 to 4 GB with the hour's ids. [A later look](an-hour-of-ids.md) found no leak, a load that was short of cores, and collections that grew longer. The most that the keepers met was 137,000 a second for two minutes.
 
 | | measured | target |
 |---|---|---|
@@ -31,6 +31,9 @@ Why is not known: the hosts took the most then, and each node had grown from 1.8
 
 **An export took too long once the states were large,** since they then lie six minutes apart. Half of its time went to finding the last write before the cut and the first after it, which only a restore prints.
 It no longer does that. On a shorter log it went from 53 to 24 s. On this one it took 147 s for a moment ten minutes after a state. So the worst case of six or seven minutes is about two minutes by computation, and the usual one 80 s.
+
+What is left is the ledger's own replay, on one core. In a profile of a short log, that was 80% of the time before the file is written. The other 20% reads the log once beforehand, to find the moment, and could run beside the replay.
+More states would help too, but twice as many would add about 2 bytes to a month's 54 for a grant. Nor can the archive place one just before midnight, since it copies the witnesses' checkpoints as they come.
 
 **The states used up the margin for bytes.** With 2.2 GB an hour, a month would have taken 57 a grant. States are now [compressed too](smaller-archives.md).
 
