@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/lab/drill/load"
 	"github.com/lockledger/lockledger/internal/tools/local"
 )
@@ -85,6 +86,7 @@ func overloadWith(r *run, deadline time.Duration) {
 		var surge, calm func() []load.Tally
 		r.phase("three times that is offered", 0, func() {
 			r.fault("start %.0f jobs a second, with %v each", surgeLoad*capacity, deadline)
+			session.Tracing.Store(time.Now().UnixNano())
 			surge = s.Offer(r.ctx, surgeLoad*capacity, surgeTicks)
 		})
 		if surge == nil {
@@ -100,6 +102,11 @@ func overloadWith(r *run, deadline time.Duration) {
 
 func measureOverload(capacity float64, surge, calm []load.Tally) *Overload {
 	o := &Overload{Capacity: capacity, Succeeded: surgeLoad}
+	line := "TICKS"
+	for _, t := range surge {
+		line += fmt.Sprintf(" %.0f", 100*float64(t.Succeeded)/load.Tick.Seconds()/capacity)
+	}
+	fmt.Println(line)
 	for window := range slices.Chunk(surge, windowTicks) {
 		var succeeded float64
 		for _, t := range window {
