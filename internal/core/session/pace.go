@@ -1,6 +1,10 @@
 package session
 
-import "time"
+import (
+"time"
+
+"github.com/lockledger/lockledger/internal/core"
+)
 
 // This file decides when the next frame leaves, and which calls need a turn before that.
 
@@ -87,9 +91,15 @@ func (s *Session) due() (time.Duration, bool) {
 	if len(o.requests[writes]) == 0 {
 		due = max(due, s.behindGateway())
 	}
-	if s.overloadsServers() && len(s.frames) > 0 && !o.urgent {
+	if q := min(o.pacer.Round(), s.rounds.lasting()) - o.pacer.Path() - core.UsualJitter; on("a") && q > 0 && len(s.frames) > 0 && (!o.urgent || on("u")) {
+		due = max(due, o.pacer.Last()+q*min(q, longRound-core.UsualJitter)/(longRound-core.UsualJitter))
+	}
+	if !on("b") && s.overloadsServers() && len(s.frames) > 0 && (!o.urgent || on("u")) {
 		// Full servers serve more, the fewer frames they get. So three leave in twice the time that one queues.
 		due = max(due, o.pacer.Last()+(min(o.pacer.Round(), s.rounds.lasting())-o.pacer.Path())*2/3)
+	}
+	if on("1") && s.overloadsServers() && len(s.frames) > 0 {
+		due = max(due, o.pacer.Last()+2*(o.pacer.Round()-o.pacer.Path()))
 	}
 	if o.crowded && s.rounds.long(2*o.pacer.Round()) {
 		// The grants that have just made room will soon be released. Those releases would otherwise need a frame of their own, and wait for its turn.

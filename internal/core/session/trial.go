@@ -2,24 +2,31 @@ package session
 
 import (
 	"fmt"
-	"runtime"
+	"os"
+	"strings"
 	"sync/atomic"
 	"time"
 )
 
+func on(c string) bool { return strings.Contains(variant, c) }
+
+var variant = os.Getenv("V")
+
+func (r *Request) IsFramed() bool { return r.framed }
+
 var Tracing atomic.Int64
 var traced atomic.Pointer[Session]
 var tracedAt time.Duration
-var tracedOp uint64
+var tracedOp, tracedF uint64
 
 func (s *Session) trial() {
 	if Tracing.Load() == 0 {
 		return
 	}
-	if s.requests.Len() > 200 {
+	if s.requests.Len() > 200 || Tracing.Load() == 1 {
 		traced.CompareAndSwap(nil, s)
 	}
-	if traced.Load() != s || s.now-tracedAt < 250*time.Millisecond {
+	if since := time.Now().UnixNano() - Tracing.Load(); traced.Load() != s || s.now-tracedAt < 500*time.Millisecond+time.Duration(since/5e9*1e12*min(Tracing.Load()-1, 1)) {
 		return
 	}
 	o, w := &s.outbox, [2]int{}
@@ -28,6 +35,12 @@ func (s *Session) trial() {
 			w[r.Op.class()]++
 		}
 	}
-	fmt.Printf("T %d w%d r%d u%d/%d q%d/%d f%d g%d\n", (time.Now().UnixNano()-Tracing.Load())/1e8, o.window.size, o.pacer.Round().Milliseconds(), len(o.requests[0]), len(o.requests[1]), w[0], w[1], s.lastOp-tracedOp, runtime.NumGoroutine()/1000)
+	if Tracing.Load() == 1 {
+		fmt.Printf("S %d w%d r%d base%d o%v u%d/%d q%d/%d f%d F%d sat%v shed%v c%.2f\n", s.now.Milliseconds(), o.window.size, o.pacer.Round().Milliseconds(), s.rounds.base.Milliseconds(), s.open, len(o.requests[0]), len(o.requests[1]), w[0], w[1], s.lastOp-tracedOp, s.number, o.saturated, s.sheds(), o.window.waited)
+		tracedAt, tracedOp = s.now-400*time.Millisecond, s.lastOp
+		return
+	}
+	fmt.Printf("T %d w%d r%d u%d/%d q%d/%d f%d F%d\n", (time.Now().UnixNano()-Tracing.Load())/1e8, o.window.size, o.pacer.Round().Milliseconds(), len(o.requests[0]), len(o.requests[1]), w[0], w[1], s.lastOp-tracedOp, s.number-tracedF)
+	tracedF = s.number
 	tracedAt, tracedOp = s.now, s.lastOp
 }

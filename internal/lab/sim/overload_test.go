@@ -91,6 +91,13 @@ func (s *surge) job(c *sim.Client, writes bool, limit time.Duration, done func(o
 	}
 	s.After(limit, func() {
 		if !over {
+			if call.Granted {
+				waste[2]++
+			} else if call.Request.IsFramed() {
+				waste[1]++
+			} else {
+				waste[0]++
+			}
 			if over = true; !call.Granted {
 				call.Release()
 			} else {
