@@ -98,6 +98,16 @@ func (s *Session) due() (time.Duration, bool) {
 		// Full servers serve more, the fewer frames they get. So three leave in twice the time that one queues.
 		due = max(due, o.pacer.Last()+(min(o.pacer.Round(), s.rounds.lasting())-o.pacer.Path())*2/3)
 	}
+	if q := min(o.pacer.Round(), s.rounds.lasting()) - o.pacer.Path(); s.rounds.queueLasts(s.now) && len(s.frames) > 0 && (!o.urgent || on("u")) {
+		switch {
+		case on("k"):
+			due = max(due, o.pacer.Last()+q*2/3)
+		case on("l"):
+			due = max(due, o.pacer.Last()+q-core.UsualJitter)
+		case on("m"):
+			due = max(due, o.pacer.Last()+(q-core.UsualJitter)*3/2)
+		}
+	}
 	if on("1") && s.overloadsServers() && len(s.frames) > 0 {
 		due = max(due, o.pacer.Last()+2*(o.pacer.Round()-o.pacer.Path()))
 	}

@@ -40,7 +40,7 @@ func (s *Session) trial() {
 		tracedAt, tracedOp = s.now-400*time.Millisecond, s.lastOp
 		return
 	}
-	fmt.Printf("T %d w%d r%d u%d/%d q%d/%d f%d F%d\n", (time.Now().UnixNano()-Tracing.Load())/1e8, o.window.size, o.pacer.Round().Milliseconds(), len(o.requests[0]), len(o.requests[1]), w[0], w[1], s.lastOp-tracedOp, s.number-tracedF)
+	fmt.Printf("T %d w%d r%d/%d u%d/%d q%d/%d f%d F%d\n", (time.Now().UnixNano()-Tracing.Load())/1e8, o.window.size, o.pacer.Round().Milliseconds(), s.rounds.base.Milliseconds(), len(o.requests[0]), len(o.requests[1]), w[0], w[1], s.lastOp-tracedOp, s.number-tracedF)
 	tracedF = s.number
 	tracedAt, tracedOp = s.now, s.lastOp
 }

@@ -91,6 +91,7 @@ func overloadWith(r *run, deadline time.Duration) {
 		var surge, calm func() []load.Tally
 		r.phase("three times that is offered", 0, func() {
 			r.fault("start %.0f jobs a second, with %v each", surgeLoad*capacity, deadline)
+			go probe()
 			session.Tracing.Store(time.Now().UnixNano())
 			surge = s.Offer(r.ctx, surgeLoad*capacity, surgeTicks)
 		})

@@ -42,13 +42,14 @@ func TestZZ(t *testing.T) {
 		return
 	}
 	const tick = time.Second / 2
+	light := min(peak/10, 2000)
 	if os.Getenv("WARM") != "" {
 		s.warm(1000)
 	}
 	if os.Getenv("TRACE") != "" {
 		session.Tracing.Store(1)
 	}
-	before := s.offer(peak/10, tick, 3)
+	before := s.offer(light, tick, 3)
 	s.written, waste = 0, [3]int{}
 	if os.Getenv("TRACE") != "" {
 		session.Tracing.Store(1)
@@ -68,7 +69,8 @@ func TestZZ(t *testing.T) {
 		}
 	}
 	during := s.offer(3*peak/2, tick, ticks)
-	after := s.offer(peak/10, tick, 4)
+	s.Run(tick)
+	after := s.offer(light, tick, 3)
 	s.Run(s.deadline)
 	if stall > 0 {
 		during = append([]int{burst}, during...)
@@ -79,7 +81,7 @@ func TestZZ(t *testing.T) {
 		sum += during[i]
 	}
 	for i := range after {
-		after[i] = 1000 * after[i] / (peak / 10)
+		after[i] = 1000 * after[i] / light
 	}
 	fmt.Println("R", os.Getenv("V"), "|", os.Getenv("X"), "|", before, during, sum/len(during), "w", 2000*s.written/(len(during)*peak), after, "waste", 200*waste[0]/len(during)/peak, 200*waste[1]/len(during)/peak, 200*waste[2]/len(during)/peak, "lost", s.lost(), s.accusations())
 }
