@@ -171,16 +171,23 @@ func (s *Session) noteFailure(r *Request) {
 	}
 }
 
-// foreseeFailure is given the oldest unsent requests at each answer. One that has no time left for a job's two rounds behind a
-// lasting queue is as good as failed. Until its deadline showed that, the servers would work only for such requests.
-func (s *Session) foreseeFailure(r *Request) {
-	left := r.Deadline - s.now
-	if r.finished || r.Deadline == 0 || !s.rounds.queueLasts(s.now) || left >= 2*s.rounds.lasting() {
+// foreseeFailure looks at the newest unsent request at each answer. If its line, behind a lasting queue, leaves it no time for a job's
+// two rounds, it is as good as failed. Until its age showed that, the servers would be given more and more such requests.
+func (s *Session) foreseeFailure(class int) {
+	o := &s.outbox
+	queue := o.requests[class]
+	if len(queue) == 0 || !s.rounds.queueLasts(s.now) {
 		return
 	}
-	// One that has spent most of its time before the window was full has lost it to an outage.
-	if waited := s.waitedAmidAnswers(r); waited >= brief && s.outbox.door.fullFor(max(brief, waited/2), s.now) {
-		s.shedLike(waited + max(left, 0))
+	r, rounds := queue[len(queue)-1], 2+len(queue)/o.perRound(class)
+	left := r.Deadline - s.now
+	if r.finished || r.Deadline == 0 || left >= time.Duration(rounds)*s.rounds.lasting() {
+		return
+	}
+	// A line whose oldest has spent most of its time before the window was full is an outage's backlog.
+	oldest, had := s.waitedAmidAnswers(queue[0]), s.waitedAmidAnswers(r)+max(left, 0)
+	if oldest > 0 && o.door.fullFor(oldest/2, s.now) && had >= brief {
+		s.shedLike(had)
 	}
 }
 

@@ -47,6 +47,21 @@ func TestWhatAnOverloadedSessionFrames(t *testing.T) {
 	}
 }
 
+func TestOnlySoManyWritesPassTheReadsOfAWideWindow(t *testing.T) {
+	s := waiting(cluster.Generate(1, 3, 1, 1))
+	s.outbox.window.size = 200
+	for i := range 2000 {
+		mode := lock.Shared
+		if i%10 == 9 {
+			mode = lock.Exclusive
+		}
+		s.Submit(&Request{Op: OpOf(lt.Acquire(0, mode, "a")), Watcher: deaf{}})
+	}
+	if s.pack(); s.outbox.packed != [2]int{200, leastWrites} {
+		t.Errorf("%v reads and writes are framed", s.outbox.packed)
+	}
+}
+
 func TestRequestsKeepTheirOrderWhenTheirCountWrapsRound(t *testing.T) {
 	log := lt.New(t, cluster.Generate(1, 3, 1, 1))
 	s := New(&dial{}, Config{Member: log.Client(cluster.Worker, 0), ID: 1, Lease: 5 * time.Second})
@@ -195,23 +210,27 @@ func TestRefusalsBeginOnceAStandingQueueLeavesARequestNoTime(t *testing.T) {
 	const ms = time.Millisecond
 	for name, c := range map[string]struct {
 		lateFor, waited, left time.Duration
+		line                  int
 		want                  bool
 	}{
-		"behind a queue":           {100 * ms, 100 * ms, 150 * ms, true},
-		"with time for two rounds": {100 * ms, 100 * ms, 250 * ms, false},
-		"just after a pause":       {ms, 100 * ms, 150 * ms, false},
-		"without having waited":    {100 * ms, 0, 150 * ms, false},
+		"behind a queue":               {100 * ms, 100 * ms, 150 * ms, 1, true},
+		"with time for two rounds":     {100 * ms, 100 * ms, 250 * ms, 1, false},
+		"just after a pause":           {ms, 100 * ms, 150 * ms, 1, false},
+		"without having waited":        {100 * ms, 0, 150 * ms, 1, false},
+		"behind a round's worth":       {100 * ms, 10 * ms, 250 * ms, firstWindow, true},
+		"with time for that round too": {100 * ms, 10 * ms, 350 * ms, firstWindow, false},
 	} {
 		s := waiting(cluster.Generate(1, 3, 1, 1))
 		s.now += time.Second
-		r := &Request{Op: OpOf(lt.Acquire(0, lock.Shared, "a")), Watcher: deaf{}, Deadline: s.now + c.waited + c.left}
-		s.Submit(r)
+		for range c.line {
+			s.Submit(&Request{Op: OpOf(lt.Acquire(0, lock.Shared, "a")), Watcher: deaf{}, Deadline: s.now + c.waited + c.left})
+		}
 		s.dateCalls()
 		s.outbox.door.fullSince.Store(int64(s.now - ms))
 		s.now += c.waited
 		s.outbox.silence.answered = s.now
 		s.rounds = rounds{base: 5 * ms, latest: [3]time.Duration{100 * ms, 100 * ms, 100 * ms}, queuedSince: s.now - c.lateFor}
-		if s.foreseeFailure(r); s.sheds() != c.want {
+		if s.foreseeFailure(reads); s.sheds() != c.want {
 			t.Errorf("%s: it refuses calls: %v", name, s.sheds())
 		}
 	}
