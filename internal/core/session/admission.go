@@ -180,6 +180,9 @@ func (s *Session) foreseeFailure(class int) {
 		return
 	}
 	r, rounds := queue[len(queue)-1], 2+len(queue)/o.perRound(class)
+	if on("n") {
+r, rounds = queue[0], 2
+}
 	left := r.Deadline - s.now
 	if r.finished || r.Deadline == 0 || left >= time.Duration(rounds)*s.rounds.lasting() {
 		return

@@ -87,7 +87,7 @@ func (s *Session) due() (time.Duration, bool) {
 	if len(o.requests[writes]) == 0 {
 		due = max(due, s.behindGateway())
 	}
-	if s.overloadsServers() && len(s.frames) > 0 && !o.urgent {
+	if s.overloadsServers() && len(s.frames) > 0 && (!o.urgent || on("U")) {
 		// Full servers serve more, the fewer frames they get. So three leave in twice the time that one queues.
 		due = max(due, o.pacer.Last()+(min(o.pacer.Round(), s.rounds.lasting())-o.pacer.Path())*2/3)
 	}
