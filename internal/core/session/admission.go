@@ -171,16 +171,19 @@ func (s *Session) noteFailure(r *Request) {
 	}
 }
 
-// foreseeFailure is given the oldest unsent requests at each answer. One that has no time left for a job's two rounds behind a
-// lasting queue is as good as failed. Until its deadline showed that, the servers would work only for such requests.
-func (s *Session) foreseeFailure(r *Request) {
+// foreseeFailure is given the first and last places in each line, at each answer. A request that has no time for those ahead of it and a job's
+// two rounds, behind a lasting queue, is as good as failed. Until its deadline showed that, the servers would work only for such requests.
+func (s *Session) foreseeFailure(class, place int) {
+	o, round := &s.outbox, s.rounds.lasting()
+	r, ahead := o.requests[class][place], time.Duration(place/o.window.of(class))*round
 	left := r.Deadline - s.now
-	if r.finished || r.Deadline == 0 || !s.rounds.queueLasts(s.now) || left >= 2*s.rounds.lasting() {
+	if r.finished || r.Deadline == 0 || !s.rounds.queueLasts(s.now) || left >= ahead+2*round {
 		return
 	}
-	// One that has spent most of its time before the window was full has lost it to an outage.
-	if waited := s.waitedAmidAnswers(r); waited >= brief && s.outbox.door.fullFor(max(brief, waited/2), s.now) {
-		s.shedLike(waited + max(left, 0))
+	// A line whose first has spent most of its time before the window was full has lost that to an outage.
+	first, had := s.waitedAmidAnswers(o.requests[class][0]), s.waitedAmidAnswers(r)+max(left, 0)
+	if first > max(brief-ahead, 0) && had >= brief && o.door.fullFor(max(brief-ahead, first/2), s.now) {
+		s.shedLike(had)
 	}
 }
 

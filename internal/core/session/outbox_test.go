@@ -47,6 +47,21 @@ func TestWhatAnOverloadedSessionFrames(t *testing.T) {
 	}
 }
 
+func TestOnlySoManyWritesPassTheReadsOfAWideWindow(t *testing.T) {
+	s := waiting(cluster.Generate(1, 3, 1, 1))
+	s.outbox.window.size, s.open = 200, [2]int{}
+	for i := range 2000 {
+		mode := lock.Shared
+		if i%10 == 9 {
+			mode = lock.Exclusive
+		}
+		s.Submit(&Request{Op: OpOf(lt.Acquire(0, mode, "a")), Watcher: deaf{}})
+	}
+	if s.pack(); s.outbox.packed != [2]int{200, leastWrites} {
+		t.Errorf("%v reads and writes are framed", s.outbox.packed)
+	}
+}
+
 func TestRequestsKeepTheirOrderWhenTheirCountWrapsRound(t *testing.T) {
 	log := lt.New(t, cluster.Generate(1, 3, 1, 1))
 	s := New(&dial{}, Config{Member: log.Client(cluster.Worker, 0), ID: 1, Lease: 5 * time.Second})
@@ -157,13 +172,13 @@ func TestAWriteThatHasWaitedForCreditIsRefusedOnlyIfItHasADeadline(t *testing.T)
 	}
 }
 
-func TestWhichLateCommitsAreRefused(t *testing.T) {
+func TestWhichLateCommitsLetOthersPass(t *testing.T) {
 	const ms = time.Millisecond
 	for name, c := range map[string]struct {
-		left                  time.Duration
-		calm, hasID, unwanted bool
+		left                time.Duration
+		calm, hasID, passed bool
 	}{
-		"one that is too late":                 {left: 100 * ms, unwanted: true},
+		"one that is too late":                 {left: 100 * ms, passed: true},
 		"one that has the time":                {left: 300 * ms},
 		"one whose job may have acted":         {left: 100 * ms, hasID: true},
 		"one while no other call is giving up": {left: 100 * ms, calm: true},
@@ -182,11 +197,15 @@ func TestWhichLateCommitsAreRefused(t *testing.T) {
 			s.shedLike(time.Second)
 		}
 		first := &holders[0]
-		if c.hasID {
+		if holders[1].Deadline = s.now + time.Second; c.hasID {
 			first.IDs = new(IDs)
 		}
-		if s.pack(); first.finished != c.unwanted || (first.closing == wire.Release) != c.unwanted {
-			t.Errorf("%s: it has ended: %v, and leaves as %v", name, first.finished, first.closing)
+		if s.pack(); first.sent == c.passed || holders[1].sent != c.passed {
+			t.Errorf("%s: it is sent: %v, and the next: %v", name, first.sent, holders[1].sent)
+		}
+		s.outbox.credit.used = 0
+		if s.pack(); first.finished || !first.sent || first.closing != wire.Commit {
+			t.Errorf("%s: once no other waits, it has ended: %v, is sent: %v, and is a %v", name, first.finished, first.sent, first.closing)
 		}
 	}
 }
@@ -195,23 +214,27 @@ func TestRefusalsBeginOnceAStandingQueueLeavesARequestNoTime(t *testing.T) {
 	const ms = time.Millisecond
 	for name, c := range map[string]struct {
 		lateFor, waited, left time.Duration
+		line                  int
 		want                  bool
 	}{
-		"behind a queue":           {100 * ms, 100 * ms, 150 * ms, true},
-		"with time for two rounds": {100 * ms, 100 * ms, 250 * ms, false},
-		"just after a pause":       {ms, 100 * ms, 150 * ms, false},
-		"without having waited":    {100 * ms, 0, 150 * ms, false},
+		"behind a queue":               {100 * ms, 100 * ms, 150 * ms, 1, true},
+		"with time for two rounds":     {100 * ms, 100 * ms, 250 * ms, 1, false},
+		"just after a pause":           {ms, 100 * ms, 150 * ms, 1, false},
+		"without having waited":        {100 * ms, 0, 150 * ms, 1, false},
+		"behind a round's worth":       {100 * ms, 10 * ms, 250 * ms, 1 + firstWindow, true},
+		"with time for that round too": {100 * ms, 10 * ms, 350 * ms, 1 + firstWindow, false},
 	} {
 		s := waiting(cluster.Generate(1, 3, 1, 1))
 		s.now += time.Second
-		r := &Request{Op: OpOf(lt.Acquire(0, lock.Shared, "a")), Watcher: deaf{}, Deadline: s.now + c.waited + c.left}
-		s.Submit(r)
+		for range c.line {
+			s.Submit(&Request{Op: OpOf(lt.Acquire(0, lock.Shared, "a")), Watcher: deaf{}, Deadline: s.now + c.waited + c.left})
+		}
 		s.dateCalls()
 		s.outbox.door.fullSince.Store(int64(s.now - ms))
 		s.now += c.waited
 		s.outbox.silence.answered = s.now
 		s.rounds = rounds{base: 5 * ms, latest: [3]time.Duration{100 * ms, 100 * ms, 100 * ms}, queuedSince: s.now - c.lateFor}
-		if s.foreseeFailure(r); s.sheds() != c.want {
+		if s.foreseeFailure(reads, c.line-1); s.sheds() != c.want {
 			t.Errorf("%s: it refuses calls: %v", name, s.sheds())
 		}
 	}

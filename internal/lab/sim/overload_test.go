@@ -186,8 +186,8 @@ func (s *surge) bear(t *testing.T, o overload, leastWrites int) {
 func TestOverloadKeepsItsGoodputAndEnds(t *testing.T) {
 	lengthy.Test(t)
 	t.Parallel()
-	const tick, peak = time.Second / 2, 20_000
-	const light = peak / 10 // in a tick
+	const tick, peak = time.Second / 2, 44_000 // the most that 1,000 to 8,000 patient workers got on these links
+	const light = 2000                         // in a tick
 	s := newSurge(t, 16, 300_000)
 	s.value = strings.Repeat("x", 400)
 	s.warm(1000)
@@ -196,8 +196,11 @@ func TestOverloadKeepsItsGoodputAndEnds(t *testing.T) {
 	if s.Run(tick); !normal(before) || s.refused+s.lost()+s.accusations() > 0 {
 		t.Fatalf("with no overload, %d of %d jobs succeed, with %d refusals, %d lost locks and %d accusations", before, light, s.refused, s.lost(), s.accusations())
 	}
-	s.written = 0
-	s.bear(t, overload{peak, 3, 6}, 70)
+	s.served, s.written = 0, 0
+	s.bear(t, overload{peak, 3, 4}, 70)
+	if s.refused < s.served {
+		t.Errorf("only %d jobs were refused, and %d served; thin the links", s.refused, s.served)
+	}
 	after := s.offer(light, tick, 5)
 	if s.Run(tick); !normal(after[3:]) || s.lost()+s.accusations() > 0 {
 		t.Errorf("from half a second after it, %d of %d jobs succeed, with %d lost locks and %d accusations", after, light, s.lost(), s.accusations())
@@ -278,16 +281,45 @@ func TestOverloadOnVeryThinLinks(t *testing.T) {
 }
 
 // Windows that have never been tried let in far more than could finish in time, and a third of the first second was served.
+// One seed's half second varies by a tenth, so this goes by the mean of several.
 func TestTheFirstMomentsOfAnOverloadAreNotLost(t *testing.T) {
 	lengthy.Test(t)
 	t.Parallel()
-	const peak, tick = 22_000, time.Second / 2 // the peak as in TestAnOverloadOfLocksKeepsItsGoodput
-	s := surgeIn(t, sim.Config{Unsent: new(atomic.Int64)}, 4, 400_000)
-	s.records = 3000
-	s.offer(peak/40, tick, 1)
-	served := s.offer(3*peak, time.Second, 1)
-	if s.Run(s.deadline); 100*served[0] < 55*peak {
-		t.Errorf("%d jobs succeed in the first second, at a peak of %d", served[0], peak)
+	const peak, tick, seeds = 22_000, time.Second / 2, 6 // the peak as in TestAnOverloadOfLocksKeepsItsGoodput
+	var first, both int
+	for seed := range uint64(seeds) {
+		s := surgeIn(t, sim.Config{Seed: seed, Unsent: new(atomic.Int64)}, 4, 400_000)
+		s.records = 3000
+		s.offer(peak/40, tick, 1)
+		served := s.offer(3*peak/2, tick, 2)
+		if s.Run(s.deadline); 100*(served[0]+served[1]) < 55*peak {
+			t.Errorf("seed %d: %d jobs succeed in the first two half seconds, at a peak of %d a second", seed, served, peak)
+		}
+		first, both = first+served[0], both+served[0]+served[1]
+	}
+	first, both = 200*first/(seeds*peak), 100*both/(seeds*peak)
+	if t.Logf("%d%% of the peak succeeded in the first half second, and %d%% in the first second", first, both); first < 85 || both < 80 {
+		t.Error("want 85% and 80%")
+	}
+}
+
+// Until their frames were relayed at once, the leader's copies of them filled these links, and up to a tenth of the jobs failed.
+func TestALightLoadIsServedOnLinksThatItsFramesFill(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	const rate, seeds = 4000, 4
+	var served int
+	for seed := range uint64(seeds) {
+		s := seededSurge(t, seed, 16, 200_000)
+		s.value = strings.Repeat("x", 400)
+		s.warm(1000)
+		s.offer(rate, time.Second, 1)
+		ticks := s.offer(rate, time.Second, 1)
+		s.Run(s.deadline)
+		served += ticks[0]
+	}
+	if t.Log(served); 100*served < 99*seeds*rate {
+		t.Errorf("%d of %d jobs succeed", served, seeds*rate)
 	}
 }
 
