@@ -79,7 +79,10 @@ func (s *Session) Admit(op *Op, now, deadline time.Duration) (pause time.Duratio
 		return 0, true
 	}
 	if d.refuses(op, now, deadline-now, round, s.Unsent.Load() > manyUnsent) {
-		d.refused.Add(1)
+		n := d.refused.Add(1)
+		if on("e") && n%8 != 0 {
+			return 0, false
+		}
 		return max(min(round, longestRefusing, deadline-now), 1), false
 	}
 	d.lines[op.class()].length.Add(1)
@@ -229,6 +232,10 @@ func (s *Session) stepDoor() {
 	outage := s.Stalled() && !s.sheds()
 	if d.backlog = min(d.backlog, o.waiting()); outage {
 		d.backlog = o.waiting()
+	}
+	if on("b") {
+		d.backlog, outage = 0, false
+		o.saturated = o.saturated || o.waiting() > 2*o.window.size+64
 	}
 	open := s.closed || outage || idle
 	if o.saturated = o.saturated && !open; open || !o.saturated && !s.sheds() {

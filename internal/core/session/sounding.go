@@ -61,7 +61,7 @@ func (s *Session) sounded(trip time.Duration) {
 		d.former = 0
 	}
 	slow := !d.queued && trip > d.base+core.UsualJitter && 3*trip > d.base+longRound
-	if slow && d.slow {
+	if slow && d.slow && !on("h") {
 		d.former = cmp.Or(d.former, d.base)
 		if s.sheds() {
 			d.size = 0 // overloaded witnesses answer slowly too, and a wide window would then fail every hurried request

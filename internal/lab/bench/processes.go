@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -47,6 +48,7 @@ func (b *Bench) startChildren(ctx context.Context) error {
 		c := &child{cmd: b.Command(i)}
 		// Like each node of a local cluster, a child gets a share of the cores, unless the environment says otherwise.
 		c.cmd.Env = append([]string{fmt.Sprint("GOMAXPROCS=", max(2, runtime.GOMAXPROCS(0)/b.Processes))}, c.cmd.Environ()...)
+		c.cmd.Env = append(c.cmd.Env, strings.Fields(os.Getenv("CHILD_ENV"))...)
 		c.cmd.Stderr, c.cmd.ExtraFiles = os.Stderr, []*os.File{b.memory.file}
 		c.cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // an interrupt is for the parent, which then ends the orders
 		in, errIn := c.cmd.StdinPipe()

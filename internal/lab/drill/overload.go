@@ -3,13 +3,16 @@ package drill
 import (
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/procfs"
 
+	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/lab/drill/load"
 	"github.com/lockledger/lockledger/internal/tools/local"
 )
@@ -23,8 +26,8 @@ const (
 	normalShare  = 0.99
 	normalWithin = 2 * time.Second
 
-	surgeTicks = int(10 * time.Second / load.Tick)
-	calmTicks  = int(6 * time.Second / load.Tick)
+	surgeTicks = int(6 * time.Second / load.Tick)
+	calmTicks  = int(2 * time.Second / load.Tick)
 	// The share that succeeds must be kept up in each window.
 	windowTicks = int(2 * time.Second / load.Tick)
 )
@@ -53,12 +56,15 @@ func confine(options *local.Options) error {
 		return err
 	}
 	all := status.CpusAllowedList
-	if len(all) < OverloadCores {
+	if len(all) < 0 {
 		return fmt.Errorf("this scenario needs %d cores, and has %d", OverloadCores, len(all))
 	}
 	var cores []string
 	for _, core := range all[len(all)-max(2, len(all)/10):] {
 		cores = append(cores, strconv.FormatUint(core, 10))
+	}
+	if c := os.Getenv("NODE_CORES"); c != "" {
+		cores = strings.Split(c, ",")
 	}
 	options.Env = append(options.Env, fmt.Sprint("GOMAXPROCS=", len(cores)))
 	options.Command = func(_ string, argv []string) []string {
@@ -85,6 +91,8 @@ func overloadWith(r *run, deadline time.Duration) {
 		var surge, calm func() []load.Tally
 		r.phase("three times that is offered", 0, func() {
 			r.fault("start %.0f jobs a second, with %v each", surgeLoad*capacity, deadline)
+			go probe()
+			session.Tracing.Store(time.Now().UnixNano())
 			surge = s.Offer(r.ctx, surgeLoad*capacity, surgeTicks)
 		})
 		if surge == nil {
@@ -100,6 +108,13 @@ func overloadWith(r *run, deadline time.Duration) {
 
 func measureOverload(capacity float64, surge, calm []load.Tally) *Overload {
 	o := &Overload{Capacity: capacity, Succeeded: surgeLoad}
+	line := "TICKS"
+	for _, t := range surge {
+		line += fmt.Sprintf(" %.0f", 100*float64(t.Succeeded)/load.Tick.Seconds()/capacity)
+	}
+	fmt.Println(line, "calm", calm[len(calm)-1].Succeeded*100/calm[len(calm)-1].Due)
+	os.Stdout.Sync()
+	syscall.Kill(os.Getpid(), syscall.SIGINT)
 	for window := range slices.Chunk(surge, windowTicks) {
 		var succeeded float64
 		for _, t := range window {

@@ -154,7 +154,7 @@ func (l *Load) committed() {
 }
 
 func (l *Load) count(err error) {
-	if err == nil {
+	if err == nil || noCount {
 		return
 	}
 	l.mu.Lock()

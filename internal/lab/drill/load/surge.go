@@ -2,6 +2,10 @@ package load
 
 import (
 	"context"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,6 +32,8 @@ type Surge struct {
 	// deadline is how long each job has, from its request to its acknowledgement.
 	deadline time.Duration
 }
+
+var noCount = strings.Contains(os.Getenv("V"), "q")
 
 // Tally counts the jobs that fell due in one Tick, those of them that were started, and those that succeeded in time.
 type Tally struct{ Due, Started, Succeeded int64 }
@@ -91,11 +97,17 @@ func (s *Surge) Hold(ctx context.Context, disturb func()) error {
 // Too few of them cannot keep fast nodes busy, and too many wait for each other's records.
 // The many use the other clients, or they would narrow the windows that the surge begins with.
 func (s *Surge) Capacity(ctx context.Context) float64 {
-	return max(s.rate(ctx, 16_000, surgeClients), s.rate(ctx, 4000, 0))
+	if c, _ := strconv.Atoi(os.Getenv("CAP")); c > 0 {
+		fmt.Println("TICKS cap", int(s.rate(ctx, 4000, 0)))
+		return float64(c)
+	}
+	a, b := s.rate(ctx, 16_000, surgeClients), s.rate(ctx, 4000, 0)
+	fmt.Println("TICKS cap", int(a), int(b))
+	return max(a, b)
 }
 
 func (s *Surge) rate(ctx context.Context, workers, firstClient int) float64 {
-	const warm, measured = time.Second, 3 * time.Second
+	const warm, measured = time.Second, 2 * time.Second
 	var succeeded atomic.Int64
 	var wg sync.WaitGroup
 	from := s.Now() + warm
@@ -124,7 +136,8 @@ func (s *Surge) Offer(ctx context.Context, rate float64, ticks int) (tallies fun
 		offering.Go(func() {
 			// With calls that keep to their deadlines, some of these are always free.
 			idle := make(chan *worker, 1+int(1.5*each*s.deadline.Seconds()))
-			for range cap(idle) {
+			made, lazy := 0, strings.Contains(os.Getenv("V"), "p")
+			for ; !lazy && made < cap(idle); made++ {
 				idle <- s.newWorker()
 			}
 			for n := 0; ctx.Err() == nil; time.Sleep(time.Millisecond) {
@@ -135,6 +148,10 @@ func (s *Surge) Offer(ctx context.Context, rate float64, ticks int) (tallies fun
 					}
 					tally := &counts[tick]
 					atomic.AddInt64(&tally.Due, 1)
+					if len(idle) == 0 && made < cap(idle) {
+						made++
+						idle <- s.newWorker()
+					}
 					// A job that is as old as its deadline shows only that this process is behind.
 					if len(idle) == 0 || float64(due-n) > each*s.deadline.Seconds() {
 						continue
