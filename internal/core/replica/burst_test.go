@@ -19,7 +19,7 @@ import (
 
 const mib = 1 << 20
 
-// loaded is a standby with a checkpoint of 50 MiB, whose log grows as fast as a test says.
+// loaded is a node with a checkpoint of 50 MiB, whose log grows as fast as a test says.
 type loaded struct {
 	installer
 	log    *ledgertest.Log
@@ -175,6 +175,31 @@ func TestASupplementLeavesASlowDiskToTheLogAndStillEnds(t *testing.T) {
 	}
 	if took := s.now - began; s.r.Store.Supplemented().Index <= before.Index || s.busy > took/3 {
 		t.Errorf("it took the disk for %v of %v, and left the supplement %v", s.busy, took, s.r.Store.Supplemented())
+	}
+}
+
+func TestAStandbysSupplementKeepsPaceWithTheLogOnASlowDisk(t *testing.T) {
+	s := newLoaded(t)
+	s.r.KeepsNoLog = true
+	for n := range 300 {
+		s.write(n)
+	}
+	s.r.Grew(4 * mib)
+	before := s.r.Store.Supplemented()
+	s.slow = 50 * time.Millisecond
+	if s.run(time.Second, 9*mib); s.r.Store.Supplemented() == before {
+		t.Error("a supplement of 19 MiB is not written after 9 of log")
+	}
+}
+
+func TestAStandbyWritesALargeCheckpointBeforeMuchLogHasPassed(t *testing.T) {
+	s := newLoaded(t)
+	s.r.KeepsNoLog, s.r.CheckpointAfter = true, mib/4
+	s.runUntilSaving()
+	for s.r.Saving() {
+		if s.run(time.Second/100, 9*mib); s.r.Logged() > 10*s.r.CheckpointAfter {
+			t.Fatalf("a start would replay %d bytes", s.r.Logged())
+		}
 	}
 }
 

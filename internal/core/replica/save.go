@@ -19,6 +19,8 @@ const (
 	copiedRate = 128 << 20
 	// perLogged is the least bytes of a save for each byte of log meanwhile. So one ends before the log has grown by a quarter of its size.
 	perLogged = 4
+	// longestTail times Config.CheckpointAfter is the most log that may pass while a standby writes a checkpoint: 256 MiB, or three seconds of replay.
+	longestTail = 8
 	// mostPerStep is about how many bytes one turn of the core may encode.
 	mostPerStep = 256 << 10
 	// mostToKeepUp replaces that for a save that has fallen behind the log.
@@ -114,15 +116,25 @@ func (r *Replica) stepSave(c *save) {
 		if certified {
 			r.commit(c)
 		}
-	case !waits && r.mayWrite(c, crowded || c.size < perLogged*r.tail):
+	case !waits && r.mayWrite(c, crowded || c.size < r.owed(c)):
 		r.writeChunks(c)
 	}
 }
 
-// mayWrite lets only a checkpoint go without its rest. It bounds the log and peers wait for it, where a supplement only shortens a start.
+// owed is how much of a save should have been written by now. No supplement is written beside a checkpoint,
+// so a start replays all the log since that began. It waits for the standby, but for no one witness.
+func (r *Replica) owed(c *save) int64 {
+	if c == r.saving && r.KeepsNoLog {
+		return max(perLogged, r.StateSize()/(longestTail*r.CheckpointAfter)) * r.tail
+	}
+	return perLogged * r.tail
+}
+
+// mayWrite lets a save that is behind go without its rest. Only a witness's supplement may stay behind:
+// a checkpoint bounds the log and peers wait for it, and a start waits for the standby.
 func (r *Replica) mayWrite(c *save, behind bool) bool {
-	now := r.env.Now()
-	return (behind || now >= c.due) && (now >= c.rested || c == r.saving && (behind || c.asked))
+	now, needed := r.env.Now(), c == r.saving || r.KeepsNoLog
+	return (behind || now >= c.due) && (now >= c.rested || needed && (behind || c.asked))
 }
 
 func (r *Replica) writeChunks(c *save) {
@@ -131,7 +143,7 @@ func (r *Replica) writeChunks(c *save) {
 	now := r.env.Now()
 	c.due = min(max(c.due, now-c.timeFor(mostPerStep)), now)
 	var chunks [][]byte
-	for goal := min(perLogged*r.tail, c.size+mostToKeepUp); (c.due <= now || c.size < goal) && !c.written; {
+	for goal := min(r.owed(c), c.size+mostToKeepUp); (c.due <= now || c.size < goal) && !c.written; {
 		next, last, err := c.snapshot.Next()
 		if c.written = last; err != nil {
 			return
