@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"encoding/json"
 	"flag"
+	"fmt"
 	"math"
 	"os"
+	"runtime"
 	"slices"
 	"strconv"
 	"testing"
@@ -31,6 +33,7 @@ type workload struct {
 	Keys                      struct{ Zipf float64 }
 	Mix                       struct{ Transfer float64 }
 	Width                     struct{ Read, Transfer int } `json:"records_per_job"`
+	Once                      bool
 }
 
 // workers is traffic whose jobs meet, wait for their grants, and only then end.
@@ -41,6 +44,7 @@ type workers struct {
 	due     [batchesInRound][]*working
 	busy    int // workers
 	owed    int // grants that have yet to be asked for
+	ids     int64
 	part    wire.Part
 	bytes   []byte
 }
@@ -48,6 +52,7 @@ type workers struct {
 type working struct {
 	job
 	lacks int // grants
+	ids   int // of its claims
 }
 
 type deafRecorder struct{}
@@ -62,6 +67,7 @@ func newWorkers(b *testing.B, name string) *workers {
 		b.Fatal(err)
 	}
 	w.traffic = started(b, mix{prefix: "bench/"})
+	w.now = time.Now().UnixNano()
 	for key := range w.Records {
 		w.Restore(&ledger.Kept{Name: strconv.AppendInt([]byte(w.prefix), int64(key), 10), Value: w.valueOf(key, 0), Version: 1})
 	}
@@ -89,9 +95,21 @@ func (w *workers) newJob() *working {
 		}
 	}
 	slices.SortFunc(j.keys, func(a, b int) int { return cmp.Compare(strconv.Itoa(a), strconv.Itoa(b)) })
-	w.sessions[j.session].ops++
-	j.op, j.lacks = w.sessions[j.session].ops, width
+	if w.sessions[j.session].ops++; w.Once && j.mode == lock.Exclusive {
+		j.ids = 1
+	}
+	j.op, j.lacks = w.sessions[j.session].ops, width+j.ids
 	return j
+}
+
+func (w *workers) request(j *working) *wire.Op {
+	op := w.acquire(&j.job)
+	if j.ids > 0 {
+		w.ids++
+		op.Claims = slices.Insert(op.Claims, 0, wire.Claim{Mode: lock.Exclusive, Name: strconv.AppendInt([]byte(wire.OncePrefix+"transfer/"), w.ids, 10)})
+		op.Terms = []wire.Terms{{Issued: w.Today()}}
+	}
+	return op
 }
 
 func (w *workers) ending(j *working) *wire.Op {
@@ -99,8 +117,11 @@ func (w *workers) ending(j *working) *wire.Op {
 		return w.release(&j.job)
 	}
 	op := &wire.Op{Verb: wire.Commit, Number: j.op}
+	if j.ids > 0 {
+		op.Writes = []wire.Write{{Value: new(nthMemo(0))[:]}}
+	}
 	for i, key := range j.keys {
-		op.Writes = append(op.Writes, wire.Write{Claim: uint16(i), Value: w.valueOf(key, j.op)})
+		op.Writes = append(op.Writes, wire.Write{Claim: uint16(j.ids + i), Value: w.valueOf(key, j.op)})
 	}
 	return op
 }
@@ -115,8 +136,8 @@ func (w *workers) nextBody() *wire.Body {
 	var asked []*working
 	for w.owed = min(w.owed, 0) + *grantsInBatch; w.owed > 0 && w.busy < w.Workers; w.busy++ {
 		j := w.newJob()
-		w.owed, asked = w.owed-j.lacks, append(asked, j)
-		bySession[j.session] = codec.Append(bySession[j.session], w.acquire(&j.job))
+		w.owed, asked = w.owed-len(j.keys), append(asked, j)
+		bySession[j.session] = codec.Append(bySession[j.session], w.request(j))
 	}
 	body := w.body(bySession)
 	for _, j := range asked {
@@ -137,8 +158,8 @@ func (w *workers) hear(b *testing.B, r *ledger.Result) (grants int) {
 			if ref := (wire.Ref{Session: p.Session, Op: it.Op}); it.Answer != 0 {
 				b.Fatalf("request %d is answered %d", it.Op, it.Answer)
 			} else if j := w.waiting[ref]; it.Kind.Grants() {
-				if grants, j.lacks = grants+1, j.lacks-1; j.lacks == 0 {
-					*due = append(*due, j)
+				if j.lacks--; j.lacks == 0 {
+					*due, grants = append(*due, j), grants+len(j.keys)
 					delete(w.waiting, ref)
 				}
 			}
@@ -149,7 +170,7 @@ func (w *workers) hear(b *testing.B, r *ledger.Result) (grants int) {
 
 // BenchmarkWorkloads' operation is a grant with its end, at a witness. The clients' work between batches is not timed, and cools the caches as a node's does.
 func BenchmarkWorkloads(b *testing.B) {
-	for _, name := range []string{"harborline", "half-transfers", "only-writes", "warm-records", "many-records", "netting", "uneven-values", "many-clients"} {
+	for _, name := range []string{"harborline", "once", "half-transfers", "only-writes", "warm-records", "many-records", "netting", "uneven-values", "many-clients"} {
 		b.Run(name, func(b *testing.B) {
 			w := newWorkers(b, name)
 			b.Run("replay", func(b *testing.B) {
@@ -163,5 +184,28 @@ func BenchmarkWorkloads(b *testing.B) {
 				b.ReportMetric(float64(took)/float64(b.N), "ns/op")
 			})
 		})
+	}
+}
+
+// BenchmarkHours replays 80 minutes of the main job with an id on each transfer, so that the first ids lapse. It takes about 20.
+func BenchmarkHours(b *testing.B) {
+	const perSecond, period = 120_000, 5 * time.Minute
+	w := newWorkers(b, "once")
+	for minutes := period; minutes <= 16*period; minutes += period {
+		var took, longest time.Duration
+		var after runtime.MemStats
+		grants := 0
+		for ; grants < perSecond*int(period.Seconds()); w.now += int64(*grantsInBatch) * int64(time.Second) / perSecond {
+			body, began := w.nextBody(), time.Now()
+			result := w.extend(b, body)
+			took, longest = took+time.Since(began), max(longest, time.Since(began))
+			grants += w.hear(b, result)
+		}
+		began := time.Now()
+		runtime.GC()
+		collection := time.Since(began)
+		runtime.ReadMemStats(&after)
+		fmt.Printf("%v: %d ids, %d ns a grant, longest batch %v, heap %d MiB in %d objects, a collection %v\n",
+			minutes, w.IDs(), int(took)/grants, longest, after.HeapAlloc>>20, after.HeapObjects, collection)
 	}
 }
