@@ -160,6 +160,7 @@ func BenchmarkNetting(outer *testing.B) {
 					}
 					over.Store(true)
 					reading.Wait()
+					fmt.Printf("waits %.0f\n", waits)
 					slices.Sort(waits)
 					t.ReportMetric(waits[len(waits)/2], "ms-held-up")
 					t.ReportMetric(waits[len(waits)-1], "ms-at-worst")

@@ -3,6 +3,7 @@
 package hugepage
 
 import (
+	"os"
 	"slices"
 	"unsafe"
 )
@@ -31,4 +32,26 @@ func large[T any](s []T) []byte {
 		return nil
 	}
 	return unsafe.Slice((*byte)(unsafe.Pointer(&s[0])), size) //nolint:gosec // only the kernel sees this view
+}
+
+var beside = os.Getenv("LL_POP") != ""
+
+// Grow is slices.Grow for a list that will be filled at once. Other cores bring in its new memory meanwhile.
+func Grow[S ~[]T, T any](s S, n int) S {
+	if cap(s)-len(s) >= n || !beside {
+		return slices.Grow(s, n)
+	}
+	grown := append(make(S, 0, len(s)+n), s...)
+	Bring(grown[len(s):cap(grown)])
+	return grown
+}
+
+// Bring has other cores bring in memory.
+func Bring[T any](s []T) {
+	if size := uintptr(len(s)) * unsafe.Sizeof(s[0]); beside && size >= 256<<10 {
+		b := unsafe.Slice((*byte)(unsafe.Pointer(&s[0])), size)
+		for part := range slices.Chunk(b[-uintptr(unsafe.Pointer(&b[0]))%4096:], 1<<20) {
+			go populate(part)
+		}
+	}
 }

@@ -127,6 +127,8 @@ func newRun[T any](n int, eager bool) []T {
 	run := hugepage.Make[T](n)
 	if eager {
 		hugepage.Populate(run)
+	} else {
+		hugepage.Bring(run)
 	}
 	return run
 }

@@ -36,6 +36,7 @@ func (r *Replica) loadCheckpoint() (err error) {
 	index, size := r.Store.Checkpoint()
 	if index == 0 {
 		r.Ledger = ledger.New(r.File, r.Shard)
+		r.Ledger.SpendForTrial()
 		return nil
 	}
 	loader, oversized := ledger.NewLoader(r.File, r.Shard), false
