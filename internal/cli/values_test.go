@@ -24,7 +24,7 @@ func everyValue(t *testing.T, visit func(words []string, v *kong.Value)) {
 			walk(append(slices.Clip(words), child.Name), child)
 		}
 	}
-	walk(nil, newParser().Model.Node)
+	walk(nil, newParser(commands).Model.Node)
 	if t.Failed() {
 		t.Log("values.go has the rules")
 	}
@@ -65,7 +65,7 @@ func TestEveryNumberOfEveryCommandIsDecimal(t *testing.T) {
 
 // parseValues is the parser without its checks of what a command requires, so that one flag can be given alone.
 func parseValues(args ...string) error {
-	parsed, err := kong.Trace(newParser(), args)
+	parsed, err := kong.Trace(newParser(commands), args)
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package shell
 
 import (
 	"errors"
+	"sync"
 
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -9,6 +10,8 @@ import (
 
 // A larger lot makes a frame's check little cheaper, and would keep other links waiting.
 const framesPerScreening = 64
+
+var screened = sync.Pool{New: func() any { return new([framesPerScreening]wire.Frame) }}
 
 var errScreened = errors.New("it sent a frame that no enrolled worker signed for this shard")
 
@@ -18,7 +21,9 @@ func (l *Loop) screen(lot []letter) {
 	if !wanted {
 		return
 	}
-	var frames []wire.Frame
+	copies := screened.Get().(*[framesPerScreening]wire.Frame) //nolint:forcetypeassert // New makes them
+	defer screened.Put(copies)
+	frames := copies[:0]
 	var room [framesPerScreening]int
 	places := room[:0]
 	for i := range lot {
@@ -36,6 +41,7 @@ func (l *Loop) screen(lot []letter) {
 				l.dropForger(lot[place:])
 			}
 		}
+		clear(frames)
 		frames, places = frames[:0], places[:0]
 	}
 }

@@ -22,8 +22,8 @@ const (
 
 // Names end up in paths, logs and metric labels.
 var (
-	namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
-	hostPattern = regexp.MustCompile(`^[A-Za-z0-9._:%-]{1,253}$`)
+	namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
+	hostPattern = regexp.MustCompile(`^[A-Za-z0-9._:%-]+$`)
 )
 
 // CheckSize says why a cluster cannot have this many witnesses in each shard,
@@ -97,7 +97,7 @@ func (f *File) validateShards() error {
 var ErrUnsound = errors.New("not a usable Ed25519 public key; copy the one that `lockledger keygen` printed")
 
 func (n Node) validate(before *checked) error {
-	if !namePattern.MatchString(n.Name) {
+	if len(n.Name) > 63 || !namePattern.MatchString(n.Name) {
 		return errors.New("a name has 1 to 63 letters, digits, dots, dashes or underscores, and starts with a letter or digit")
 	}
 	if !before.sound(n.Key) {
@@ -105,7 +105,7 @@ func (n Node) validate(before *checked) error {
 	}
 	host, port, err := net.SplitHostPort(n.Address)
 	number, badPort := strconv.ParseUint(port, 10, 16)
-	if err != nil || badPort != nil || number == 0 || !hostPattern.MatchString(host) {
+	if err != nil || badPort != nil || number == 0 || len(host) > 253 || !hostPattern.MatchString(host) {
 		return fmt.Errorf("the address %q is not HOST:PORT", n.Address)
 	}
 	return nil

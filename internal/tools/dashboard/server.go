@@ -14,13 +14,17 @@ import (
 	"net/netip"
 	"net/url"
 	"strings"
+	"sync"
 	"time"
 )
 
 //go:embed assets
 var assets embed.FS
 
-var templates = template.Must(template.New("").Funcs(formats).ParseFS(assets, "assets/*.html"))
+// Other commands never parse them, since their objects would lengthen each of a node's garbage collections.
+var templates = sync.OnceValue(func() *template.Template {
+	return template.Must(template.New("").Funcs(formats).ParseFS(assets, "assets/*.html"))
+})
 
 // Listener is where browsers connect, with what keeps the machine's other users out.
 type Listener struct {
@@ -84,7 +88,7 @@ func guard(next http.Handler) http.Handler {
 
 func render(w http.ResponseWriter, name string, data any) {
 	var page bytes.Buffer
-	if err := templates.ExecuteTemplate(&page, name, data); err != nil {
+	if err := templates().ExecuteTemplate(&page, name, data); err != nil {
 		http.Error(w, err.Error(), http.StatusInternalServerError)
 		return
 	}
