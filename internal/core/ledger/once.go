@@ -174,7 +174,7 @@ func (s *Snapshot) writeIDs() {
 func (it *item) codeIDs(c *codec.Coder) {
 	const size = uint64(len(spentID{}))
 	codec.U64(c, &it.ids.next)
-	room := it.l.ids.page(it.ids.next)[it.ids.next%idsInPage*size:]
+	room := it.l.ids.pages.need(it.ids.next)[it.ids.next%idsInPage*size:]
 	if !c.Reading() {
 		c.Bytes(new(room[:(it.ids.end-it.ids.next)*size]))
 		return
@@ -190,7 +190,7 @@ func (it *item) indexIDs() error {
 	l := it.l
 	whole := it.idsRead == l.spent-max(l.firstID, it.follows.firstID)
 	for n := l.firstID; whole && n < l.spent; n += idsInPage - n%idsInPage {
-		whole = l.ids.pages[n/idsInPage] != nil
+		whole = l.ids.pages.find(n) != nil
 	}
 	if !whole {
 		return errors.New("snapshot has other Once ids than its head says")

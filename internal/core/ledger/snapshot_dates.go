@@ -23,7 +23,7 @@ func (l *Ledger) codeTimes(c *codec.Coder) {
 
 // anyDated reports whether any id of a run has a date.
 func (t *spentIDs) anyDated(run idWalk) bool {
-	page := t.dates[run.next/idsInPage]
+	page := t.dates.find(run.next)
 	return page != nil && slices.Max(page[run.next%idsInPage:][:run.end-run.next]) != 0
 }
 
@@ -35,7 +35,7 @@ func (it *item) codeDates(c *codec.Coder) {
 	if c.Require(run.left() && run.next/idsInPage == (run.end-1)/idsInPage, "dates that do not fit their page"); c.Err() != nil {
 		return
 	}
-	page := it.l.ids.datePage(run.next)
+	page := it.l.ids.dates.need(run.next)
 	for n := run.next; n < run.end; n++ {
 		codec.U32(c, &page[n%idsInPage])
 	}

@@ -53,37 +53,19 @@ func (p *idPage) at(n uint64) *spentID { return (*spentID)(p[n%idsInPage*uint64(
 // every node. Ids come and go only at the ends, so nothing is ever moved, and the old go in bulk.
 type spentIDs struct {
 	first, next uint64 // those in memory
-	pages       map[uint64]*idPage
-	dates       map[uint64]*[idsInPage]date // only for pages that have had a dated id
+	pages       pages[idPage]
+	dates       pages[[idsInPage]date] // only for pages that have had a dated id
 	idIndex
 	seed maphash.Seed
 }
 
-func (t *spentIDs) at(n uint64) *spentID { return t.pages[n/idsInPage].at(n) }
-
-func (t *spentIDs) page(n uint64) *idPage {
-	page := t.pages[n/idsInPage]
-	if page == nil {
-		page = new(idPage)
-		t.pages[n/idsInPage] = page
-	}
-	return page
-}
+func (t *spentIDs) at(n uint64) *spentID { return t.pages.find(n).at(n) }
 
 func (t *spentIDs) date(n uint64) date {
-	if page := t.dates[n/idsInPage]; page != nil {
+	if page := t.dates.find(n); page != nil {
 		return page[n%idsInPage]
 	}
 	return 0
-}
-
-func (t *spentIDs) datePage(n uint64) *[idsInPage]date {
-	page := t.dates[n/idsInPage]
-	if page == nil {
-		page = new([idsInPage]date)
-		t.dates[n/idsInPage] = page
-	}
-	return page
 }
 
 func (t *spentIDs) hash(id *spentID) uint64 { return maphash.Bytes(t.seed, id[:idRoute]) }
@@ -133,9 +115,9 @@ func (t *spentIDs) find(s *search) (memo wire.Memo, spent bool) {
 }
 
 func (t *spentIDs) add(id *spentID, issued date) {
-	*t.page(t.next).at(t.next) = *id
+	*t.pages.need(t.next).at(t.next) = *id
 	if issued != 0 || t.date(t.next) != 0 { // an id that was undone may have left its date
-		t.datePage(t.next)[t.next%idsInPage] = issued
+		t.dates.need(t.next)[t.next%idsInPage] = issued
 	}
 	t.next++
 	t.indexLast(t.hash(id))
@@ -144,8 +126,8 @@ func (t *spentIDs) add(id *spentID, issued date) {
 // dropBefore frees the pages that have only ids below a number.
 func (t *spentIDs) dropBefore(n uint64) {
 	for page := t.first / idsInPage; page < n/idsInPage; page++ {
-		delete(t.pages, page)
-		delete(t.dates, page)
+		t.pages.drop(page * idsInPage)
+		t.dates.drop(page * idsInPage)
 	}
 	t.first = n
 	t.shrink()

@@ -188,7 +188,7 @@ func (t *spentIDs) index(first, end uint64) {
 // list appends the cells of some ids to the lists for their shelves.
 func (t *spentIDs) list(lists *[shelves][]idCell, run idWalk) {
 	for n := run.next; n < run.end; {
-		for page, end := t.pages[n/idsInPage], min(n-n%idsInPage+idsInPage, run.end); n < end; n++ {
+		for page, end := t.pages.find(n), min(n-n%idsInPage+idsInPage, run.end); n < end; n++ {
 			hash := t.hash(page.at(n))
 			lists[hash%shelves] = append(lists[hash%shelves], newIDCell(hash, n))
 		}

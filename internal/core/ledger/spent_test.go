@@ -61,13 +61,37 @@ func TestTheIndexHasJustTheIDsThatAreLeft(t *testing.T) {
 	}
 }
 
+func TestManyPagesAreFewObjectsAndGoWithTheirIDs(t *testing.T) {
+	const count, kept = 40_000, 100
+	var p pages[uint64]
+	for n := range uint64(count) {
+		*p.need(n * idsInPage) = n
+	}
+	if len(p.slabs) > count/40 {
+		t.Errorf("%d pages take %d slabs", count, len(p.slabs))
+	}
+	for n := range uint64(count) {
+		if page := p.find(n*idsInPage + 1); page == nil || *page != n {
+			t.Fatalf("page %d is missing, or another's", n)
+		}
+		if n < count-kept {
+			if p.drop(n * idsInPage); p.find(n*idsInPage) != nil {
+				t.Fatalf("page %d stays", n)
+			}
+		}
+	}
+	if p.len() != kept || len(p.slabs) > 3 {
+		t.Errorf("%d pages are left in %d slabs", p.len(), len(p.slabs))
+	}
+}
+
 var loadedIDs = flag.Uint64("loaded-ids", 40_000_000, "in BenchmarkFindID; a day at 11,000 a second is 950 million, and takes 45 GB")
 
 // BenchmarkFindID's operation is one look-up of a new id by itself, with the hashes of its name. Then a fiftieth of the ids lapse, and as many come.
 func BenchmarkFindID(b *testing.B) {
 	l := New(cluster.Generate(1, 3, 1, 1).File, 0)
 	for n := range *loadedIDs {
-		*l.ids.page(n).at(n) = numberedID(n)
+		*l.ids.pages.need(n).at(n) = numberedID(n)
 	}
 	began := time.Now()
 	l.ids.index(0, *loadedIDs)

@@ -39,7 +39,7 @@ func (t *spentIDs) countUndated(run idWalk) uint64 {
 	undated := run.end - run.next
 	for run.left() {
 		end := min((run.next/idsInPage+1)*idsInPage, run.end)
-		if page := t.dates[run.next/idsInPage]; page != nil {
+		if page := t.dates.find(run.next); page != nil {
 			for _, d := range page[run.next%idsInPage:][:end-run.next] {
 				undated -= uint64(min(d, 1))
 			}
