@@ -16,8 +16,8 @@ func (l *Ledger) SpendForTrial() {
 		binary.BigEndian.PutUint64(id[:], uint64(i)*0x9e3779b97f4a7c15)
 		binary.BigEndian.PutUint64(id[12:], uint64(i)*0x2545f4914f6cdd1d)
 		binary.BigEndian.PutUint64(id[22:], uint64(i)*0xd6e8feb86659fd93)
-		*l.ids.page(l.spent).at(l.spent) = id
-		l.ids.datePage(l.spent)[l.spent%idsInPage] = issued
+		*l.ids.pages.need(l.spent).at(l.spent) = id
+		l.ids.dates.need(l.spent)[l.spent%idsInPage] = issued
 		l.spent++
 	}
 	l.ids.index(0, l.spent)
