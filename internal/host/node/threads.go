@@ -5,6 +5,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/base/trace"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 )
 
@@ -58,6 +59,20 @@ func (t *threads) follow() (stop func()) {
 	}
 	stopped := make(chan struct{})
 	go func() {
+		for trace.Drawn(4) {
+			time.Sleep(time.Duration(trace.Window - time.Now().UnixNano()%trace.Window))
+			n := 3
+			if leader := t.perCore == leaderThreadsPerCore; leader && trace.Lever(5) {
+				n = 6
+			} else if leader {
+				n = 4
+			} else if trace.Lever(4) {
+				n = 4
+			}
+			runtime.GOMAXPROCS(n)
+		}
+	}()
+	go func() {
 		for used, at := processorTime(), time.Now(); ; {
 			select {
 			case <-stopped:
@@ -66,7 +81,9 @@ func (t *threads) follow() (stop func()) {
 			}
 			before, since := used, time.Since(at)
 			used, at = processorTime(), time.Now()
-			runtime.GOMAXPROCS(t.after(float64(used-before) / float64(since)))
+			if n := t.after(float64(used-before) / float64(since)); !trace.Drawn(4) {
+				runtime.GOMAXPROCS(n)
+			}
 		}
 	}()
 	return func() { stopped <- struct{}{} }

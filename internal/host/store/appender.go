@@ -26,7 +26,7 @@ type appender struct {
 // go in one burst, with every sync of a log waiting behind it.
 func (w *appender) flush(n int) error {
 	s := w.store
-	for piece := range slices.Chunk(w.buf[:n], stepBytes) {
+	for piece := range slices.Chunk(w.buf[:n], int(stepSize())) {
 		size := int64(len(piece))
 		if now := s.now(); !w.hurried {
 			s.pause(w.nextStep - now)
@@ -66,4 +66,11 @@ func (w *appender) shed() error {
 	}
 	w.room = w.written
 	return w.store.fail(w.file.Truncate(w.written))
+}
+
+func stepSize() int64 {
+	if trace.Lever(7) {
+		return stepBytes / 4
+	}
+	return stepBytes
 }

@@ -36,7 +36,8 @@ const (
 type batch struct {
 	frames               []int64 // from each one's sending to the cut
 	cut, sent, certified int64
-	votes, deliveries    []int64 // when the leader has read each, and a client
+	left                 [trace.Delivery + 1][]int64 // when the leader has sent each
+	votes, deliveries    []int64                     // when the leader has read each, and a client
 	witnesses            [][steps]int64
 	echoes               []int
 }
@@ -146,6 +147,8 @@ func (r *run) join(n int, e *trace.Event) {
 		b.deliveries = append(b.deliveries, e.At)
 	case m == trace.Countersignature:
 		first(voted)
+	case !came && n < 0:
+		b.left[m] = append(b.left[m], e.At)
 	}
 }
 

@@ -30,10 +30,15 @@ func main() {
 		os.Exit(1)
 	}
 	for _, p := range r.phases {
+		if os.Getenv("TRIAL") != "" {
+			r.trial(p)
+			continue
+		}
 		fmt.Printf("# %.0f s at %d, %.2f cores stolen\n", float64(p.to-p.from)/1e9, p.rate, r.witnesses[0].rates(p, trace.Stolen)[0]/1e9)
 		for _, t := range []table{r.stepsOf(p), r.transfersOf(p), r.usageOf(p), r.witnessesOf(p), r.stallsOf(p)} {
 			t.print()
 		}
+		r.without(p)
 	}
 }
 
