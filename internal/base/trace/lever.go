@@ -27,3 +27,40 @@ func Lever(n int) bool { return (drawn|fixed)>>n&1 == 1 && LeversAt(time.Now().U
 
 // Drawn reports whether a lever is in the trial.
 func Drawn(n int) bool { return drawn>>n&1 == 1 }
+
+// Variants is how many variants of the pace take turns, each for two windows.
+var Variants, _ = strconv.Atoi(os.Getenv("VARIANTS"))
+
+// VariantAt returns the variant at a time.
+func VariantAt(t int64) int {
+	if Variants == 0 {
+		return 0
+	}
+	turn := t / Window / 2
+	return int((turn + turn/int64(Variants)*3) % int64(Variants))
+}
+
+// Pace is one variant.
+type Pace struct {
+	Least, Most time.Duration // between batches, in µs
+	Share       int           // of the clients that must have answered, in percent
+	Strict      bool          // no third batch is in flight
+	Patient     bool          // an urgent frame waits too
+	Quiet       bool          // a busy client sends no frame by the clock
+}
+
+var paces = []Pace{
+	0: {},
+	1: {Least: 1500},
+	2: {Most: 2000, Share: 75},
+	3: {Least: 900, Most: 2000, Share: 75},
+	4: {Most: 2000, Share: 90},
+	5: {Most: 2000, Share: 55},
+	6: {Least: 900, Most: 2200, Share: 75, Strict: true},
+	7: {Most: 2000, Share: 75, Patient: true},
+	8: {Most: 2000, Share: 75, Quiet: true},
+	9: {Least: 900, Most: 2200, Share: 85, Strict: true, Patient: true, Quiet: true},
+}
+
+// PaceNow returns the present variant.
+func PaceNow() *Pace { return &paces[VariantAt(time.Now().UnixNano())] }

@@ -35,6 +35,7 @@ const (
 	Used                  // see Usage
 	Stolen                // nanoseconds that the host has taken from the machine, on Linux
 	Collected             // when a garbage collection ended
+	HandedOff
 )
 
 // Message is one that a round waits for.

@@ -1,6 +1,10 @@
 package session
 
-import "time"
+import (
+	"time"
+
+	"github.com/lockledger/lockledger/internal/base/trace"
+)
 
 // This file decides when the next frame leaves, and which calls need a turn before that.
 
@@ -30,6 +34,9 @@ func (w *wave) over() bool { return w.begun && w.expected() == 0 }
 // gather is how long a frame waits for the next delivery: an eighth of a round for each frame in flight but one.
 // So a busy session's frames follow its deliveries, and a nearly idle one waits little.
 func (s *Session) gather() time.Duration {
+	if len(s.frames) > 0 && trace.PaceNow().Quiet {
+		return longestGather
+	}
 	return min(s.outbox.pacer.Round()*time.Duration(max(len(s.frames)-1, 1))/8, longestGather)
 }
 

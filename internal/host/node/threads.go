@@ -1,6 +1,7 @@
 package node
 
 import (
+	"os"
 	"runtime"
 	"syscall"
 	"time"
@@ -62,10 +63,16 @@ func (t *threads) follow() (stop func()) {
 		for trace.Drawn(4) {
 			time.Sleep(time.Duration(trace.Window - time.Now().UnixNano()%trace.Window))
 			n := 3
-			if leader := t.perCore == leaderThreadsPerCore; leader && trace.Lever(5) {
-				n = 6
-			} else if leader {
-				n = 4
+			if t.perCore == leaderThreadsPerCore {
+				if trace.Lever(5) {
+					n++
+				}
+				if trace.Lever(8) {
+					n += 2
+				}
+				if os.Getenv("FORCEGC") != "" {
+					time.AfterFunc(time.Duration(trace.Window/2), runtime.GC)
+				}
 			} else if trace.Lever(4) {
 				n = 4
 			}

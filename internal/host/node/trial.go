@@ -23,7 +23,6 @@ func init() {
 			}
 		}
 	}
-	runtime.MemProfileRate = 128 << 10
 	go func() {
 		until := func(there bool) {
 			for {
@@ -38,6 +37,10 @@ func init() {
 		runtime.GC()
 		_ = pprof.Lookup("allocs").WriteTo(file("a0"), 0)
 		_ = pprof.StartCPUProfile(file("cpu"))
+		for i := 0; i < 100 && os.Getenv("GCS") != ""; i++ {
+			runtime.GC()
+			time.Sleep(20 * time.Millisecond)
+		}
 		until(false)
 		pprof.StopCPUProfile()
 		runtime.GC()

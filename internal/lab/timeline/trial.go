@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"math"
+	"os"
 	"slices"
 
 	"github.com/lockledger/lockledger/internal/base/trace"
@@ -42,12 +43,58 @@ func (r *run) trial(p phase) {
 		return m
 	}
 	fmt.Printf("%.0f\n", stages(func(int64) bool { return true }))
+	if os.Getenv("FORCEGC") != "" {
+		var near, far [4][]int64
+		for _, t := range all {
+			l, at := trace.LeversAt(t.due), t.due%trace.Window-trace.Window/2
+			if n := l>>5&1 + l>>8&1*2; at > -8e6 && at < 12e6 {
+				near[n] = append(near[n], t.took)
+			} else if at > -8e7 && at < -2e7 {
+				far[n] = append(far[n], t.took)
+			}
+		}
+		for n := range near {
+			fmt.Println("threads", n+3, "far", ms(quantile(far[n], .5)), ms(quantile(far[n], .9)), "near", ms(quantile(near[n], .5)), ms(quantile(near[n], .9)))
+		}
+		return
+	}
 	cpu := func(w int64) (c float64) {
 		for _, process := range r.processes {
 			u := process.rates(phase{from: w * trace.Window, to: (w + 1) * trace.Window}, trace.Used)
 			c += u[trace.User] + u[trace.System]
 		}
 		return c
+	}
+	for v := range trace.Variants {
+		var took, p99s []int64
+		var busy, windows, frames, batches, handOffs float64
+		for w, t := range byWindow {
+			if trace.VariantAt(w*trace.Window) == v {
+				took, p99s, busy, windows = append(took, t...), append(p99s, int64(quantile(t, .99))), busy+cpu(w), windows+1
+			}
+		}
+		is := func(t int64) bool { return trace.VariantAt(t) == v }
+		for _, b := range r.batches {
+			if p.has(b.cut) && is(b.cut) {
+				frames, batches = frames+float64(len(b.frames)), batches+1
+			}
+		}
+		for _, process := range r.processes {
+			for _, e := range process.in(p, trace.HandedOff) {
+				if is(e.At) {
+					handOffs++
+				}
+			}
+		}
+		var span float64
+		for t := p.from; t < p.to; t += 1e6 {
+			if is(t) {
+				span += 1e-3
+			}
+		}
+		if s := stages(is); len(s) > 0 {
+			fmt.Printf("v%d %.1f/%.1f/%.1f c%.1f b%.0f f%.0f h%.0f %.0f\n", v, quantile(took, .5)/1e6, quantile(took, .9)/1e6, quantile(p99s, .5)/1e6, busy/windows/1e9, batches/span, frames/batches, handOffs/span, []float64{s[0], s[10], s[11], s[15], s[18], s[19]})
+		}
 	}
 	figures := map[int64][3]float64{}
 	for w, took := range byWindow {
