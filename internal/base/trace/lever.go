@@ -46,20 +46,22 @@ type Pace struct {
 	Share       int           // of the clients that must have answered, in percent
 	Strict      bool          // no third batch is in flight
 	Patient     bool          // an urgent frame waits too
-	Quiet       bool          // a busy client sends no frame by the clock
+	Grace, Keep bool          // a frame waits for a wave that has begun; a wave outlasts a frame
+	Idle        bool          // the leader also waits with nothing in flight
+	Quiet       time.Duration // a busy client sends no frame by the clock
 }
 
 var paces = []Pace{
 	0: {},
-	1: {Least: 1500},
-	2: {Most: 2000, Share: 75},
-	3: {Least: 900, Most: 2000, Share: 75},
-	4: {Most: 2000, Share: 90},
-	5: {Most: 2000, Share: 55},
-	6: {Least: 900, Most: 2200, Share: 75, Strict: true},
-	7: {Most: 2000, Share: 75, Patient: true},
-	8: {Most: 2000, Share: 75, Quiet: true},
-	9: {Least: 900, Most: 2200, Share: 85, Strict: true, Patient: true, Quiet: true},
+	1: {Grace: true, Keep: true, Quiet: 1},
+	2: {Keep: true},
+	3: {Grace: true, Keep: true},
+	4: {Grace: true, Keep: true, Quiet: 3},
+	5: {Grace: true, Keep: true, Least: 1500},
+	6: {Grace: true, Keep: true, Most: 2000, Share: 75, Quiet: 3},
+	7: {Grace: true, Keep: true, Least: 1000},
+	8: {Grace: true, Keep: true, Most: 2000, Share: 90, Quiet: 3, Least: 900},
+	9: {Grace: true, Keep: true, Most: 2200, Share: 75, Quiet: 3, Least: 900, Strict: true, Patient: true},
 }
 
 // PaceNow returns the present variant.

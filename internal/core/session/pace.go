@@ -19,7 +19,7 @@ const (
 // wave is the calls that follow a delivery, since it wakes their callers together. A frame that leaves just
 // after them has them all, and none has waited. It is zero if a frame has left since the last delivery.
 type wave struct {
-	begun bool
+	begun, split bool
 	// The releases and commits still to come from those who were granted, and the requests from those whose Get or Apply has ended.
 	closings, requests int
 }
@@ -34,8 +34,8 @@ func (w *wave) over() bool { return w.begun && w.expected() == 0 }
 // gather is how long a frame waits for the next delivery: an eighth of a round for each frame in flight but one.
 // So a busy session's frames follow its deliveries, and a nearly idle one waits little.
 func (s *Session) gather() time.Duration {
-	if len(s.frames) > 0 && trace.PaceNow().Quiet {
-		return longestGather
+	if q := trace.PaceNow().Quiet; len(s.frames) > 0 && q > 0 {
+		return min(s.outbox.pacer.Round()*q/8, longestGather)
 	}
 	return min(s.outbox.pacer.Round()*time.Duration(max(len(s.frames)-1, 1))/8, longestGather)
 }
@@ -45,6 +45,12 @@ func (s *Session) gather() time.Duration {
 func (s *Session) gatheredBy() time.Duration {
 	o := &s.outbox
 	by := o.pacer.Last() + s.gather()
+	if o.wave.split {
+		return by
+	}
+	if o.wave.begun && trace.PaceNow().Grace {
+		return max(by, min(s.lastPart, o.pacer.Last()+longestGather)+min(o.pacer.Round()/8, longestGather/2))
+	}
 	if o.wave.begun {
 		return max(by, min(s.lastPart, by)+s.gather()/4)
 	}
