@@ -53,7 +53,7 @@ type Pace struct {
 
 var paces = []Pace{
 	0: {},
-	1: {Grace: true, Keep: true, Quiet: 1},
+	1: {Grace: true},
 	2: {Keep: true},
 	3: {Grace: true, Keep: true},
 	4: {Grace: true, Keep: true, Quiet: 3},
