@@ -65,6 +65,8 @@ So the cure is to keep that queue short, and four things had made it long.
 | Each refusal slept for 50 ms, so that no loop could spin on it. A sleeper keeps its stack for the collector to scan, and goes through the run queue twice. | One refusal in eight sleeps, for up to 200 ms. |
 | A refusal came after the grant had been allocated and the stack had grown, and took the lock that the stream's reader needs. | It comes first, and reads only atomics. |
 
+The first mend had a fault of its own, which a review found. Stamps stopped once nothing was open, so an overload that had drained was never ended, and a burst long after it was refused.
+
 A renewal is also written by its own timer, where it had waited for a goroutine. The next follows whether or not that one is answered, so a reader may be 3 s late in place of 1.8.
 And a caller that has waited for a core renews before it gets a grant that is nearly over. We did not time these three alone.
 
@@ -87,6 +89,25 @@ When the servers are the limit, stamps stay prompt. So a stamp's answer now says
 We first sent the estimate that the session's own door has. That is zero whenever one round is short, and each zero doubled the window: the agent held up to 40,000 calls.
 
 The window had aimed at 20 ms whatever the deadline. So it stayed near its least, and the servers' batches were small. It now allows a tenth of the calls' time, from 20 to 200 ms.
+
+## What it serves now
+
+Each row is one run on a quiet machine, with up to three side by side. The commit "Try timing the packages and overloads behind an agent together" has the script.
+A job counts for the half second in which it began, so a queue that is served after the overload's end can lift a mean above 100%.
+
+| cores of the nodes, agent and load | asked for | capacity, jobs a second | served, and in the worst 2 s | lost locks | before |
+|---|---|---|---|---|---|
+| 1, 1, 8 | 3 times, 5 s | 34,000 | 95, 47% | 0 | 35, 3% |
+| 1, 1, 8 | 3 times, 2 s | 34,000 | 97, 86% | 0 | |
+| 1, 2, 8 | 3 times, 2 s | 37,000 | 107, 93% | 0 | |
+| 1, 1, 8 | 3 times, 250 ms | 34,000 | 74, 68% | 0 | 71, 67% |
+| one for both, 10 | 10 times, 5 s | 17,000 | 107, 68% | 0 | no end within 80 s |
+| one for both, 10 | 10 times, 2 s | 19,000 | 100, 80% | 0 | |
+| one for both, 10 | 10 times, 250 ms | 18,000 | 49.7, 37% | 0 | 47, 35% |
+| 1, 1, 20 | 10 times, 5 s, of which 5.3 could be offered | 37,000 | 46, 2% | **9** | |
+
+The last column is from another machine, and in its first row the host took 0.4 cores. With 5 s the worst 2 s are early: all that begins in the first second is let in, and the next seconds pay for it.
+In the last row one process was to start 370,000 goroutines a second, and could not.
 
 ## Python, TypeScript and Java
 

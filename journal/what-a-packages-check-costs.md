@@ -32,3 +32,27 @@ Its threads waited for each other. In a recording of 1,000 threads, they spent 7
 The stream's reader woke each caller while it held the monitor, and the woken thread could take its core.
 
 Now it wakes them outside. The clock takes no lock, each thread draws 16 nonces at a time, and `close` sets no timer. On three cores, where the cluster was the limit, a grant took 311 µs for 336, which is within chance.
+
+## On the whole machine
+
+Each row is one run through one agent on 32 virtual cores, with the cluster beside it, and a million accounts, or 400,000 for Java. No balance was wrong.
+
+| workers | cores that the host took | thousands of grants a second | their µs for each | a transfer's p50, p99 |
+|---|---|---|---|---|
+| Java, 3,000 threads, before | 0.35 | 30 | 349 | 78, 143 |
+| **the same, now** | 0.29 | 52 | 224 | 39, 96 |
+| Node, 14 × 600, before | 0 | it had not ended after 40 s, with the loading of its accounts | | |
+| **the same, now** | 0.06 | 65 | 225 | 97, 451 |
+| Node, 10 × 1,200 | 0.01 | 56 | 212 | 155, 649 |
+| Python, 20 × 200 | 0.06 | 57 | 289 | 61, 158 |
+| Python, 18 × 600 | 0.21 | 48 | 312 | 153, 887 |
+
+Node had 41,000 at 331 µs on an earlier day, on fewer accounts. Python's checks have not changed, so its gain over 43,000 is not theirs. It had more accounts, and a quieter host.
+
+## What stands in the way
+
+**The target is missed.** 150,000 a second would take 32 to 47 cores for the workers alone. More tasks in each process did not help, though they should share more certificates.
+A proof costs Python and Node 160 to 220 µs there, where the replay above took about 50. We did not find out why. We suspect their collectors, since each open grant keeps dozens of objects, and cores that share their caches.
+A read of many records in one call [is still the way there](many-links.md#python-node-and-java).
+
+Nothing was changed for [25,000 links or the slice](where-a-workers-time-goes.md#what-stands-in-the-way), and they were not timed again.
