@@ -70,7 +70,7 @@ func (r *run) post(c *Client, locks []history.Lock, id uint64, then func()) {
 	}
 	j.Changed = func() {
 		if !j.Call.Ended {
-			r.later(j, r.between(time.Microsecond, 10*time.Millisecond), func() { j.posted = !j.left; j.Post() })
+			r.later(j, r.between(time.Microsecond, 10*time.Millisecond), func() { j.posted = j.posted || !j.left; j.Post() })
 			return
 		}
 		if !j.posted && j.Err == nil || j.left && errors.Is(j.Err, session.ErrClosed) {
