@@ -51,7 +51,7 @@ The first row misses the target at worst in every run. It is the first of each r
 
 ### The first job
 
-The worst job was the first, in every run that listed them. It makes 10,000 records in new processes. A trace had its replay at 19 to 22 ms on each node, and that of later jobs at 6 to 14.
+The worst job was the first, in all but one of the runs that listed them. It makes 10,000 records in new processes. A trace had its replay at 19 to 22 ms on each node, and that of later jobs at 6 to 14.
 It writes 10 MiB that the process has never touched: its part, its undo and its records. Touching that much took a small program 5 to 10 ms in a virtual machine. On huge pages it took under 1 or about 30, which we put down to memory that the host had yet to provide.
 
 | option | verdict |
@@ -71,6 +71,17 @@ These are runs of ten jobs on a new cluster each, in turns, on 32 quiet cores. T
 | the trial, likewise | 26, **34** | 20, 26 | 16 |
 
 The trial is the commit "Time a wide job with its memory brought in beside it …". The code differs from it in two ways. It asks for the memory before the job's plan runs, and for that of records only when a wide request names new ones.
+
+That code then took turns with 7340b564 on another quiet machine, for nine runs each.
+
+| | the worst of ten jobs, ms | the median job |
+|---|---|---|
+| before | 30.3, 30.4, 31.0, 32.5, **34.6**, 35.7, 36.7, 39.5, 41.1 | 14 to 19 |
+| after | 26.6, 28.0, 28.5, 28.6, **30.3**, 31.9, 34.5, 38.9, 39.8 | 14 to 17 |
+
+**The target of 30 ms is still missed in five runs of nine,** each time by the first job. The gain is about 4 ms, where the trial's was 11, and the ranges overlap. We do not know whether the machine or those two differences took the rest.
+Jobs on records that exist took at most 27 ms, in the runs that show them apart.
+What stands in the way is the first job's replay on one thread, which is about twice a later one's. About 3 MiB of its lists are still touched first by that thread.
 
 ### The wrappers
 

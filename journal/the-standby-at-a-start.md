@@ -57,7 +57,16 @@ A node writes no supplement while it writes a checkpoint, since a ledger has one
 Up to 1 GiB of state, as in the main job, the usual pace already did that. With 30 million records at 120,000 grants a second, it asks for about 280 MB a second of the standby's disk. A slower disk does what it can.
 Only `TestAStandbyWritesALargeCheckpointBeforeMuchLogHasPassed` shows this. The start of 28 s on separate machines was not run again.
 
+## Fifteen million records
+
+The machine's disk had no room for 30 million. `scripts/start-after-burst ./ll 8 .records=15000000` ran once, on a2d4363b, and the host took under 0.1 cores.
+Five witnesses and the standby had loaded after 2.1 to 3.5 s. Three witnesses had replayed after 16.7, 19.6 and 20.6, and service came at **20.9 s**. So the target of 20 s for twice the records is missed.
+
+The standby led 0.1 s after the third witness, so this start waited for the witnesses. They loaded too quickly for so many records, and replayed four to five times as long as a burst takes.
+We infer that most of the import was not yet in their supplements, which always rest and had only 8 s before the burst. A kill long after an import should then be much quicker, but we did not run one.
+Letting a witness's supplement go without its rest during an import is the next thing to try.
+
 ## What stands in the way
 
-A start is now 1.5 s of loading and 3.6 s of replay on one thread, at 0.8 µs a grant. That is [about the least for these entries](replay-by-pages.md#the-roofline).
+With 3 million records, a start is now 1.5 s of loading and 3.6 s of replay on one thread, at 0.8 µs a grant. That is [about the least for these entries](replay-by-pages.md#the-roofline).
 Only supplements during the burst would shorten it, and [those cost the burst](checkpoints-in-a-burst.md). In a profile of the loading, no step has more than a sixth.
