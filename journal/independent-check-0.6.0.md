@@ -1,7 +1,7 @@
 # The independent check of 0.6.0
 
 A tester who wrote none of the features did this, with a recorder and a checker that share no code with the product. [The check of 0.5.0](independent-check.md) describes them, and they are now in [test/record](../test/record/README.md).
-There were three checks. [The second](#the-second-check) and [the third](#the-third-check) cover the later parts of the release.
+There were four checks. [The second](#the-second-check) and [the third](#the-third-check) cover the later parts of the release, and [the fourth](#the-fourth-check) its last fixes.
 The machine was crowded throughout, and the tester had four cores. So nothing here is a time.
 
 ## What it found
@@ -249,3 +249,59 @@ Its claim for 16 minutes had the same figures as a whole replay of another archi
 - A real hour's counts, and thinning after two real days. Both ran only with shorter times.
 - Confined members of the book, which were read and not run again.
 - Posts in a full shard, and the record under the race detector or across an upgrade.
+
+## The fourth check
+
+A fourth tester, who wrote no feature, did this on three to eleven cores of a crowded machine. The last commit that changes the product is 30c19139.
+
+### What it found
+
+In no record was an acknowledged write lost, or a call given a wrong value or a false outcome.
+
+| finding | how | outcome |
+|---|---|---|
+| While no agent can be reached, a Go `Batch` without a deadline waits 30 s for each job in turn, up to 256, before it gives up. One waited 146 s, until the agent returned. `runLine` sends the next job although the first has failed. | The record, in a run whose driver left all witnesses down by mistake | **Open,** and it has no test: it was found after the last change of code. The manual says so. |
+| A new client's post has no place in lower shards until its home answers. | The record, under all faults | The manual now says so. That cause is by reading. |
+| Seed 2000820001 said that a failed transfer was saved. | A fresh seed | The simulator was wrong. The job had posted, was cut off, and was rightly told that it was saved, but its later loss overwrote the simulator's note of the post. Fixed by b8f4f353. |
+
+### The runs
+
+| commit | run | calls | faults |
+|---|---|---|---|
+| 7340b564 | an upgrade, agents, netting jobs, a book with a confined member | 15,243 | 5 |
+| 6bb73218 | shards that fill and empty; 106 credits to a fee account were refused as full | 16,682 | 6 |
+| 97712c11 | the same with three shards and long holds, with hidden faults and with all | 23,113 | 33 |
+| 7626f5f1 | everything under the race detector, which reported nothing | 8,000 | 35 |
+| 7e06b68f | agents, four languages, a book | 16,531 | 23 |
+| 5c2bbd97 | an upgrade, netting jobs, a book | 5,483 | 16 |
+| 0741d94a | 590 lies of agents, four languages | 11,256 | 27 |
+| **30c19139** | direct and through a gateway, three shards, a book, all faults | 12,632 | 31 |
+| **30c19139** | agents, four languages, three shards, all faults | 9,898 | 21 |
+
+Every rule held in those, once the rule about places below had its present form. Three other runs count for nothing:
+
+- One had witnesses of 76 MiB, whose allowance ran out. Requests then wait before they join a queue, as the manual says, and the checker took that for lost places.
+- One under the race detector was stopped by our own time limit.
+- One had power cuts during a change of members, for which the driver has no disk image. It showed the `Batch` above.
+
+**Places across shards.** The checker had left out `Apply`s across shards. It now judges them in their lowest shard. On 7340b564, whose posts gave way, 18 of 286 lost their place, and on 97712c11 none of 593 did.
+The run under the race detector then had two alarms: the post above, and a client that was cut off for longer than its lease. So this is judged only under faults that no call may notice.
+
+**A confined member** now asks the served book all through a run, and its answers and proofs are searched for others' names, ids and values. A server that was built to hide no id broke two rules in 8 s.
+
+**Planted lies.** There are 113, now also about watches, large jobs, upgrades and the member. The checker caught 108 in one of two records, and missed none. The other five fitted no call of either.
+
+**The index of ids** took 2.36 million jobs on real processes, and 1.85 million more after its pages had changed. A fifth had no date, the retention was 3 s, and the whole cluster was killed twice in each run.
+No new id was taken for a spent one, none of 3.1 million repeats ran again, and the sums were exact.
+
+**Fuzzers and seeds.** All 27 fuzzers ran for 5 s each on 25753ce9, one making only 6 tries, and the property tests ran with fresh seeds. In 13 families, 130 fresh seeds passed on 024873c6, and 795 of 796 on 5e2d0e30.
+
+**Read, with nothing found:** the joint MAC of a first frame, grants that wait for a respite, posts to the highest shard, a refusal's proof without a moment, the pages of ids, memory that is brought in ahead,
+the dates of statements, an agent's door and renewals, late commits that are passed, readers that start together, and the TypeScript lock rules. [The changed tests](changed-tests-0.6.0.md) were read too.
+
+### What the fourth check could not see
+
+- Real power cuts and the brief's load. The cuts last ran on 86cf1420, and a record makes a few hundred calls a second.
+- Overload, and crowds of clients. Those changes were only read, and run through [the reproductions](reproductions.md#on-the-last-code-of-060).
+- `Batch` and `Watch` in other languages than Go, and an upgrade with those.
+- Places in any shard but a call's lowest.

@@ -107,3 +107,27 @@ Each of the four that no longer fit was right as a copy, in one run on b2f23f55.
 | `cut-drops-earlier-writes` | It fills a file of log with one letter, which no longer fills it. | writes random letters | `TestTheEndOfAnArchiveIsNotTheEndOfTheLog` |
 | `damaged-last-sector-unnoticed` | It finds the log's end by trailing zeros, which are now [blanks](blanks.md). | skips blanks | `TestDamagedTailIsNeverTakenForATornOne`, `TestNoSingleDamageAfterAPowerCutLosesAWrite` |
 | `damaged-tails-open-an-epoch` | The same. | skips blanks | those, and `TestShardStopsWhenMoreThanFDisksAreEmpty` |
+
+## On the last code of 0.6.0
+
+All 288 ran unchanged on 7e06b68f, eight at a time and at the lowest priority, on 11 cores of a machine with a load of 140 to 600. For some minutes other work had also used up its memory.
+The 17 that no longer fit 0.5.0, or show a known issue, are not counted here.
+
+| result | scripts |
+|---|---|
+| right at once | 244 |
+| right on 5c2bbd97, four at a time | 15 |
+| right on 5c2bbd97, alone and at the usual priority | 7 |
+| right only with eight cores, on 5e2d0e30 | 1 |
+| no longer fit: the four above, whose copies were right again on 5c2bbd97 | 4 |
+
+Nineteen of those 23 had not been able to make their load or to finish in time. Four had said **wrong**:
+
+| reproduction | starved | later |
+|---|---|---|
+| `altered-coordinator-padding-voids-the-claim` | In three runs the claim had 4 to 19% of the replies as late. Witnesses that wait for a core are rightly not fit. | 51 of 76, and 61 of 92 without padding |
+| `feed-readers-take-the-agents-files` | The holder lost its lock, while memory was short. | right |
+| `feed-readers-never-pass-a-large-commit` | 30 of 300 readers finished in time, in those same minutes. | All did, in 41 s. |
+| `old-profile-cannot-catch-up` | Three reads ran out of their 10 s, as in earlier crowded runs. | right |
+
+On 30c19139, the last commit that changes the product, we reran 59 that were chosen by name for what had changed since: agents, the packages, the feed, `Apply` and overload. All were right at once.
