@@ -124,7 +124,8 @@ func (b *batch) runLine(ctx context.Context) {
 	first, line := b.ended, rand.Uint64()|1
 	var underWay []chan struct{}
 	for sent := first; sent == first || len(underWay) > 0; {
-		if follows := sent < len(b.jobs) && b.shards[sent] == b.shards[first] && b.shards[first] != alone; sent == first || follows && len(underWay) < b.window {
+		follows := sent < len(b.jobs) && b.shards[sent] == b.shards[first] && b.shards[first] != alone
+		if sent == first || follows && len(underWay) < b.window && !b.hasFailed(underWay[0]) {
 			underWay = append(underWay, b.send(ctx, sent, wire.Turn{Line: line, Place: uint32(sent - first)}))
 			sent++
 			continue
@@ -140,13 +141,23 @@ func (b *batch) runLine(ctx context.Context) {
 	}
 }
 
+// hasFailed reports whether the oldest job under way has stopped the line. In an outage, each further one would take as long to fail.
+func (b *batch) hasFailed(answered chan struct{}) bool {
+	select {
+	case <-answered:
+		return !b.outcomes[b.ended].Ended()
+	default:
+		return false
+	}
+}
+
 // send returns once the job is on its way. The channel is closed when it has its outcome.
 func (b *batch) send(ctx context.Context, i int, turn wire.Turn) chan struct{} {
 	sent, answered := make(chan struct{}), make(chan struct{})
 	job := inturn.Job{Turn: turn, Sent: sync.OnceFunc(func() { close(sent) })}
 	go func() {
-		defer close(answered)
 		defer job.Sent()
+		defer close(answered) // first, so that a job that fails unsent is known to have
 		o := &b.outcomes[i]
 		if o.Result, o.Err = b.client.Apply(inturn.With(ctx, job), b.jobs[i]...); turn.Place > 0 && errors.Is(o.Err, ErrBusy) {
 			o.Err = ErrSkipped

@@ -126,6 +126,10 @@ func TestOnlyAnEndingLetsABatchGoOn(t *testing.T) {
 		for _, bad := range [][]lockledger.Step{nil, {lockledger.Add("a", 1)}, {lockledger.Once("a")}, {lockledger.Once("a"), lockledger.Once("b"), lockledger.Add("a", 1)}} {
 			b.batch(b.ctx, append(relay(prefix, 2), bad), lockledger.ErrInvalid, skipped, map[int]error{2: lockledger.ErrInvalid})
 		}
+		// A job that fails unsent may have waited long for that, so no other is tried.
+		ended, end := context.WithCancel(b.ctx)
+		end()
+		b.batch(ended, relay(prefix, 4), context.Canceled, skipped, map[int]error{0: context.Canceled})
 		b.apply(nil, lockledger.Once(prefix+"/taken"), lockledger.Put(prefix+"/text", []byte("x")))
 		jobs := relay(prefix, 4)
 		jobs[1] = []lockledger.Step{lockledger.Once(prefix + "/taken"), lockledger.Add("a", 1)}
