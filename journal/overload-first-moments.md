@@ -81,6 +81,18 @@ A second series had the changes. Its peak was measured too low, at 30,600 where 
 The last row looks better, but each run's own patient workers were faster too. Against those it is 1.2 times, and four runs without it 1.1. **So it is not shown, and not kept.** It would also let callers that retry at once spin eight times as fast.
 [Behind an agent](overload-behind-agents.md), at ten times the peak, the same change did gain. It is the first thing to time again.
 
+## The scenarios as they are
+
+These are whole runs of `lockledger drill faults --seconds 1 --records 5000 --scenario NAME`, in turns on one machine of 32 virtual cores. The host took at most 0.2 cores, but for 0.9 in the second run of the first row.
+
+| | the worst 2 s, as a share of the peak | times the peak that could be offered | locks lost |
+|---|---|---|---|
+| `overload-patient`, 7340b564 | 1, 61, 8 | 1.9, 3.0, 2.7 | **57**, 0, 0 |
+| with the changes, a2d4363b | 25, 1, 62 | 3.0, 2.1, 3.0 | 0, **1**, 0 |
+| `overload`, a2d4363b | 90, 87 | 3.0, 3.0 | 0, 0 |
+
+`overload` had 75 and 78 before, on another machine. **With long deadlines nothing is gained, and a run in which the process stalls can lose locks, and so fail.**
+
 ## What stands in the way
 
 - Chance still matters. Five sets of six seeds had 84 to 98% in the first half second. In the worst seed that we traced, answers came over 100 ms apart, and no call was refused for 650 ms. We think that those gaps passed for outages.

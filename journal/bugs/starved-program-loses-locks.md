@@ -10,7 +10,7 @@
 
 **Tried.** [Three changes](../starved-holder.md#the-same-in-overload-patient), none of which helped, and [rescuers on timers](../starved-holder.md#rescuers-on-timers), which kept the lock in half of the runs.
 
-**Test.** `test/known/starved-program-loses-locks`. `TestEveryScenario` no longer excuses it, since [the door](../overload-door.md) keeps the drill's process from starving: six runs offered all of their load, and lost no lock.
+**Test.** `test/known/starved-program-loses-locks`. `TestEveryScenario` no longer excuses it, since [the door](../overload-door.md) keeps the drill's process from starving: six runs offered all of their load, and lost no lock. [Two of six later ones](../overload-first-moments.md#the-scenarios-as-they-are) did starve, and lost some.
 
 **Refusing calls** [cut the drill's goroutines](overload-collapse.md#refusing-calls), and no run has lost a lock since. But only one of four before it had, so that shows little.
 It cannot help the case, which still fails: there 50,000 goroutines have 5 s of their own work to do before they call the client at all.
