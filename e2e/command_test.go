@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/lockledger/lockledger"
 	drills "github.com/lockledger/lockledger/internal/lab/drill"
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/lengthy"
 )
 
@@ -136,8 +138,11 @@ type drillCounts struct {
 	Overload                   *drills.Overload
 }
 
-// status is the exit status of a drill whose promises held. Its times depend on the machine, and fail no test.
+// status is the drill's exit status. Its times depend on the machine, and fail no test.
 func (c drillCounts) status() int {
+	if !c.Held {
+		return 1
+	}
 	if len(c.Missed) > 0 {
 		return 3
 	}
@@ -150,13 +155,30 @@ func drill(t *testing.T, flags ...string) drillCounts {
 	return runDrill(t, flags...)
 }
 
-func runDrill(t *testing.T, flags ...string) (counts drillCounts) {
+func runDrill(t *testing.T, flags ...string) drillCounts {
+	t.Helper()
+	return judgeDrill(t, func(c drillCounts) bool { return c.Held }, flags...)
+}
+
+// runStalledDrill is for a load that starves its own process. It may lose locks, and must keep every other promise.
+func runStalledDrill(t *testing.T, flags ...string) drillCounts {
+	t.Helper()
+	return judgeDrill(t, func(c drillCounts) bool {
+		if c.LostLocks == 0 {
+			return c.Held
+		}
+		knownbug.Met(t, "starved-program-loses-locks", fmt.Sprint(c.LostLocks, " locks were lost"))
+		return c.DisplacedWaiters+len(c.Problems)+c.Complaints == 0
+	}, flags...)
+}
+
+func judgeDrill(t *testing.T, passes func(drillCounts) bool, flags ...string) (counts drillCounts) {
 	t.Helper()
 	// The drill has time limits of its own, and says more than a kill would.
 	ctx, cancel := context.WithTimeout(t.Context(), 6*patience)
 	defer cancel()
 	stdout, stderr, status := command(ctx, t, append([]string{"drill", "faults", "--json", "--rate", "1000"}, flags...)...)
-	if err := json.Unmarshal([]byte(stdout), &counts); err != nil || status != counts.status() || !counts.Held || counts.Violations != 0 || counts.Grants == 0 {
+	if err := json.Unmarshal([]byte(stdout), &counts); err != nil || status != counts.status() || !passes(counts) || counts.Violations != 0 || counts.Grants == 0 {
 		// The verdict comes last, where a log that is cut short still has it.
 		t.Fatalf("%s%s\nexit status %d, %v: %+v", stderr, stdout, status, err, counts)
 	}

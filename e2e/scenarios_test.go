@@ -26,6 +26,9 @@ func TestEveryScenario(t *testing.T) {
 				}
 				run = runDrill // alone, since it takes the whole machine
 			}
+			if name == "overload-stalled" {
+				run = runStalledDrill
+			}
 			counts := run(t, "--seconds", "1", "--records", "5000", "--scenario", name)
 			if counts.Faults == 0 {
 				t.Error("the drill made no faults")

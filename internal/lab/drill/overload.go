@@ -67,15 +67,17 @@ func confine(options *local.Options) error {
 	return nil
 }
 
-func overload(r *run)        { overloadWith(r, 250*time.Millisecond) }
-func overloadPatient(r *run) { overloadWith(r, 2*time.Second) }
+func overload(r *run)        { overloadWith(r, 250*time.Millisecond, false) }
+func overloadPatient(r *run) { overloadWith(r, 2*time.Second, false) }
+func overloadStalled(r *run) { overloadWith(r, 2*time.Second, true) }
 
-func overloadWith(r *run, deadline time.Duration) {
+func overloadWith(r *run, deadline time.Duration, stalls bool) {
 	s, err := r.load.NewSurge(r.ctx, deadline)
 	r.problem(err)
 	if r.failed() {
 		return
 	}
+	s.Stalls = stalls
 	r.problem(s.Hold(r.ctx, func() {
 		var capacity float64
 		r.phase("the capacity is measured", 0, func() { capacity = s.Capacity(r.ctx) })

@@ -71,6 +71,7 @@ var scenarios = map[string]scenario{
 	"restart-after-burst":        {play: restartAfterBurst, fill: 3_000_000, crowded: true, outage: true},
 	"overload":                   {play: overload, confined: true, crowded: true},
 	"overload-patient":           {play: overloadPatient, confined: true, crowded: true},
+	"overload-stalled":           {play: overloadStalled, confined: true, crowded: true},
 	"overload-agent":             {play: overload, confined: true, crowded: true, agents: 1},
 	"overload-agent-patient":     {play: overloadPatient, confined: true, crowded: true, agents: 1},
 	"stampede":                   {play: stampede, crowded: true},

@@ -27,6 +27,8 @@ type Surge struct {
 	clients []*lockledger.Client
 	// deadline is how long each job has, from its request to its acknowledgement.
 	deadline time.Duration
+	// Stalls makes Offer begin by making all its workers, with the clock running. The jobs that are due then come at once.
+	Stalls bool
 }
 
 // Tally counts the jobs that fell due in one Tick, those of them that were started, and those that succeeded in time.
@@ -122,9 +124,10 @@ func (s *Surge) Offer(ctx context.Context, rate float64, ticks int) (tallies fun
 	var offering, jobs sync.WaitGroup
 	for client := range surgeClients {
 		offering.Go(func() {
-			// With calls that keep to their deadlines, some of these are always free.
-			idle := make(chan *worker, 1+int(1.5*each*s.deadline.Seconds()))
-			for range cap(idle) {
+			// With calls that keep to their deadlines, some of these are always free. Each is made when it is
+			// first needed: making them all would stall the process, and with it the cluster's links, which it carries.
+			idle, made := make(chan *worker, 1+int(1.5*each*s.deadline.Seconds())), 0
+			for ; s.Stalls && made < cap(idle); made++ {
 				idle <- s.newWorker()
 			}
 			for n := 0; ctx.Err() == nil; time.Sleep(time.Millisecond) {
@@ -135,6 +138,10 @@ func (s *Surge) Offer(ctx context.Context, rate float64, ticks int) (tallies fun
 					}
 					tally := &counts[tick]
 					atomic.AddInt64(&tally.Due, 1)
+					if len(idle) == 0 && made < cap(idle) {
+						made++
+						idle <- s.newWorker()
+					}
 					// A job that is as old as its deadline shows only that this process is behind.
 					if len(idle) == 0 || float64(due-n) > each*s.deadline.Seconds() {
 						continue
