@@ -76,6 +76,8 @@ The benchmark machine ran three copies of the whole case at once, three times, w
 
 Only one of the three client processes saw the 164 ms, so that pause was probably its own.
 
+The unchanged case then passed six runs of six there on 30c19139, two at a time on 16 cores each. The host took 0.7, 0.2 and 0.01 cores.
+
 **What is left.** On a crowded machine, whose host also took 5 to 9% of the cores, no run failed a call. But of five runs, three had a gap of 293 to 335 ms. One of those had more headroom for the collector.
 Most long gaps came while the leader collected garbage, which under a crowd it does every 2 s, and on full cores for 400 to 1,000 ms. The headroom made collections rarer, 14 in place of 35, and no shorter, so we left it.
 A link is about 60 objects to mark, and half of those are the parsed certificate that Go's TLS keeps.
