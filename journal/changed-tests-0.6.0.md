@@ -82,3 +82,4 @@ A test that is wrong may be replaced only by one as strict, and someone who did 
 | `TestWhichLateCommitsAreRefused` | It is now `TestWhichLateCommitsLetOthersPass`, with the same cases. | Stricter. No commit may be refused, as in 0.5.0. |
 | `TestRefusalsBeginOnceAStandingQueueLeavesARequestNoTime` | It has two more cases, with a long line. | Stricter. The old cases are unchanged. |
 | `TestCommitsThatAreTooLateKeepNoOthersFromTheLink`, and that case of `TestOverloadShedsCostlyWrites` | Their peak is 1,900, where it was 1,700. | Stricter. Only 3% of the jobs were refused, and under 2% is no overload. |
+| The scenarios `overload*` and `stutter-witness` | They make their workers on demand. The old start is the new scenario `overload-stalled`, where lost locks count as an open bug. | **Weaker** for a load that stalls its own process: see [the reader's verdict](eased-tests.md#an-overload-that-began-with-a-stall). |

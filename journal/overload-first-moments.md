@@ -68,7 +68,7 @@ In another run, 81% of all waiting for locks was for the one under which Go hand
 | 2 s, with each worker made when it is needed | 141 24 118 84 78 93 107 80 91 153 93 131 | 90 |
 | 250 ms, likewise | 33 129 120 123 112 117 136 144 158 132 126 139 | 101 |
 
-Those are single runs. **We left the scenario as it is,** since programs do stall, and a gain must be the product's.
+Those are single runs. We first left the scenario as it was, since programs do stall, and a gain must be the product's. It has since [become two](eased-tests.md#an-overload-that-began-with-a-stall), and the old one is `overload-stalled`.
 
 A second series had the changes. Its peak was measured too low, at 30,600 where later runs found up to 50,000, so it offered only about twice the real one. Its cells are thousands of jobs a second.
 
