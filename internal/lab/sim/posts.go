@@ -70,7 +70,8 @@ func (r *run) post(c *Client, locks []history.Lock, id uint64, then func()) {
 	}
 	j.Changed = func() {
 		if !j.Call.Ended {
-			r.later(j, r.between(time.Microsecond, 10*time.Millisecond), func() { j.posted = j.posted || !j.left; j.Post() })
+			post := func() { j.posted = j.posted || !j.left; j.span.Post(j.Request.Job, 0) } // in one turn, or the job could leave between
+			r.later(j, r.between(time.Microsecond, 10*time.Millisecond), func() { c.Do(j.shard, post) })
 			return
 		}
 		if !j.posted && j.Err == nil || j.left && errors.Is(j.Err, session.ErrClosed) {

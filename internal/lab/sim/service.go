@@ -1,10 +1,14 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/protocol/service"
+	"github.com/lockledger/lockledger/internal/protocol/verify"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
 // Statements adds what the witnesses that are up would give an archive now.
@@ -25,7 +29,7 @@ func (w *World) Statements(kept service.Collection) {
 	}
 }
 
-// Stalled is the true time that a shard has spent in gaps of a second or more between two certificates.
+// Stalled is the true time that a shard has spent in gaps of a second or more between two certificates that served it.
 func (w *World) Stalled(shard uint16) time.Duration {
 	s := w.audit.shards[shard].stalls
 	if gap := w.now - s.since; gap >= time.Second {
@@ -37,6 +41,25 @@ func (w *World) Stalled(shard uint16) time.Duration {
 type stalls struct {
 	since, total time.Duration
 	short        []shortGap
+	asked        time.Duration // when a frame was first relayed in this gap, or zero
+	hollow       []sig.Hash    // batches that opened an epoch over a second after that, with no frame. By the manual, they serve nobody.
+}
+
+func (a *audit) noteNeglect(p *Packet) {
+	switch m := p.Message.(type) {
+	case *wire.Relay:
+		if s := &a.shards[p.Shard].stalls; len(m.Frames) > 0 {
+			s.asked = cmp.Or(s.asked, a.w.now)
+		}
+	case *wire.Batch:
+		s := &a.shards[p.Shard].stalls
+		if s.asked == 0 || a.w.now-s.asked < time.Second {
+			return
+		}
+		if body, err := verify.Body(m); err == nil && len(body.Frames) == 0 && len(body.ViewChanges) > 0 {
+			s.hollow = append(s.hollow, m.Header.Digest(a.w.File.ID))
+		}
+	}
 }
 
 // shortGap is one of just under a second. Each witness times a gap by its own countersignatures, so one that lags takes it for a second.
@@ -51,7 +74,11 @@ const (
 	misdated      = 400 * time.Millisecond // a diary leaves so much of a clock's error uncorrected
 )
 
-func (s *stalls) end(w *World) {
+// certified ends the gap, unless none of the batches has served.
+func (s *stalls) certified(w *World, batches []sig.Hash) {
+	if !slices.ContainsFunc(batches, func(b sig.Hash) bool { return !slices.Contains(s.hollow, b) }) {
+		return
+	}
 	if gap := w.now - s.since; gap >= time.Second {
 		s.total += gap
 	} else if gap >= leastShortGap {
@@ -61,7 +88,7 @@ func (s *stalls) end(w *World) {
 		}
 		s.short = append(s.short, short)
 	}
-	s.since = w.now
+	s.since, s.asked, s.hollow = w.now, 0, nil
 }
 
 // covers returns how much of some outages the gap answers for. It answers for none at another time.

@@ -42,3 +42,17 @@ func TestWrongClocksJoinNoTwoWitnessesOwnOutages(t *testing.T) {
 		})
 	}
 }
+
+// The random runs allow the witnesses to charge what has stalled, so an idle shard must not seem to.
+func TestAStallEndsThoughItsOnlyCallerHasDied(t *testing.T) {
+	w, c := serving(t, sim.Config{})
+	onEach(w.Coordinators, (*sim.Node).Kill)
+	w.Drop(sim.From(c.Node))
+	c.Acquire(sim.Exclusive("kept"))
+	w.Run(3 * time.Second)
+	c.Kill()
+	onEach(w.Coordinators, (*sim.Node).Start)
+	if w.Run(10 * time.Second); w.Stalled(0) < 3*time.Second || w.Stalled(0) > 4*time.Second {
+		t.Errorf("an outage of 3 s has stalled the shard for %v", w.Stalled(0))
+	}
+}
