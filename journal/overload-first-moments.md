@@ -93,6 +93,19 @@ These are whole runs of `lockledger drill faults --seconds 1 --records 5000 --sc
 
 `overload` had 75 and 78 before, on another machine. **With long deadlines nothing is gained, and a run in which the process stalls can lose locks, and so fail.**
 
+## With a steady load
+
+These are whole runs with each worker made when it is needed, on a machine from which the host took nothing. All offered 3.0 times the peak, and none lost a lock. **The gain over the table above is the test's, and not the product's.**
+
+| | the worst 2 s, as a share of the peak |
+|---|---|
+| `overload-patient` | 56, 52, 80, 84, 87, 72, 80, 87 |
+| `overload` | 79, 75 |
+| `overload-agent-patient` | 92, 103 |
+| `overload-agent` | 46, 56 |
+
+So `overload` met 85% in two runs of four, and the changes above are not shown to gain on real processes.
+
 ## What stands in the way
 
 - Chance still matters. Five sets of six seeds had 84 to 98% in the first half second. In the worst seed that we traced, answers came over 100 ms apart, and no call was refused for 650 ms. We think that those gaps passed for outages.
