@@ -76,6 +76,21 @@ Their burst's p99 was 71 to 4,391 ms for the old build, and 86 to 3,408 for the 
 
 A start after the burst took 8.7 and 8.1 s, on a third machine. Before the saves rested it had taken 6.2 to 6.4 on a fourth. [The standby's rests had cost that](the-standby-at-a-start.md), and it now takes 5.2 to 5.5.
 
+## The released build
+
+74c0a580 took turns with 7340b564 and the floor on one machine, with a new seed for each run.
+
+| build | cores that the host took | p99 at 120,000, and the floor's | in the burst, and the floor's | hand-offs | thousands flat out, and the floor's |
+|---|---|---|---|---|---|
+| 7340b564 | 1.93, which compares nothing | 22.0, 7.4 | 79.9, 11.1 | 158 | 574, 775 |
+| | 0.28 | 15.5, 7.2 | 27.7, 10.0 | 262 | 697, 766 |
+| | 0.11 | 15.0, 6.9 | 25.3, 10.0 | 288 | 738, 761 |
+| 74c0a580 | 0.25 | 14.5, 7.3 | 26.1, 11.7 | 150 | 595, 763 |
+| | 0.14 | 14.7, 7.2 | 24.3, 12.0 | 280 | 725, 772 |
+| | 0.56, which is just too much | 15.4, 7.0 | 29.2, 9.8 | 264 | 663, 784 |
+
+**No gain shows.** The p99s are 3 to 5% lower, which is within the spread of one build. The new build's first run was slow in its last two phases, and we do not know why. Its other quiet run is within the old build's range, so we can neither show nor rule out a lower peak.
+
 ## Other loads
 
 These had a million records and phases of 3 or 4 s, which flatter a load whose hottest records fall behind. The host took under 0.3 cores, but for the runs in brackets.
