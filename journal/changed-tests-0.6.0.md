@@ -86,3 +86,4 @@ A test that is wrong may be replaced only by one as strict, and someone who did 
 | The simulator's check of unserved time | A batch that only opens an epoch, with no frame, no longer ends a gap in which a frame was relayed over a second before. | The old check was wrong. Since 0.5.0 the manual says that such a batch serves nobody, and seed 2083 was rightly charged 56 ms more than the check allowed. A reader found our first form too loose, since it excused every empty batch, and proposed this one and `TestAStallEndsThoughItsOnlyCallerHasDied`. |
 | The random runs with posts | CI runs 384 seeds, among them the 128 that it ran. A job is noted as posted in the turn in which it posts. | Stricter. Since posts go only to the highest shard, one run in 384 has a post with an unknown outcome, and the check that some do had failed. In seed 2000000355 a job left between the note and its post. |
 | The root package's tests that try each way in | A later way's client has a minute of its own to open. | Each part of the fee and netting tests has its own minute, but the next client was opened under the first. `TestTransfersToAFeeAccountAreEachWholeAndInOneOrder` failed so beside other load, though every part had passed. No second reader has seen this. |
+| `rolling-restart-redial-storm` | It was marked as fixed for a while, and is an open bug again, as in 0.5.0. | Its limit is 250 ms in place of 500, and failed calls are no longer its symptom. But [a longer gap fails no CI](bugs/rolling-restart-redial-storm.md#open-again-for-the-gap-alone). |

@@ -1,11 +1,11 @@
 # Five witnesses are restarted in turn, each once `status --safe-to-stop` succeeds. The nodes have 4 cores.
-# 7,500 clients post 1,200 transfers a second in all, and 300 also hold a lock. Transfers must not stop for over 250 ms.
+# 7,500 clients post 1,200 transfers a second in all, and 300 also hold a lock. Transfers can stop for over 250 ms.
+# A failed call or a lost lock is not this bug, and fails the case.
 # CONTROL=1 restarts none.
 #
 # Symptom: ^WRONG: transfers stopped for
 # Seconds: 115
 # Cores: 12
-# Fixed: yes
 . "$KNOWN/lib/lib.sh"
 mapfile -t cores < <(python3 -c 'import os; print(*sorted(os.sched_getaffinity(0)), sep="\n")')
 theirs=4
