@@ -252,7 +252,7 @@ Its claim for 16 minutes had the same figures as a whole replay of another archi
 
 ## The fourth check
 
-A fourth tester, who wrote no feature, did this on three to eleven cores of a crowded machine. The last commit that changes the product is 30c19139.
+A fourth tester, who wrote no feature, did this on three to eleven cores of a crowded machine. Its last runs were on 30c19139. Only the fix to `Batch` below changed the product after that, and its author then ran the record once more, with agents, on 3793352a. Every rule held.
 
 ### What it found
 
@@ -260,7 +260,7 @@ In no record was an acknowledged write lost, or a call given a wrong value or a 
 
 | finding | how | outcome |
 |---|---|---|
-| While no agent can be reached, a Go `Batch` without a deadline waits 30 s for each job in turn, up to 256, before it gives up. One waited 146 s, until the agent returned. `runLine` sends the next job although the first has failed. | The record, in a run whose driver left all witnesses down by mistake | Fixed after the last record: no job follows one that is known to have failed. `TestOnlyAnEndingLetsABatchGoOn` fails without that. |
+| While no agent can be reached, a Go `Batch` without a deadline waits 30 s for each job in turn, up to 256, before it gives up. One waited 146 s, until the agent returned. `runLine` sends the next job although the first has failed. | The record, in a run whose driver left all witnesses down by mistake | Fixed: no job follows one that is known to have failed. `TestOnlyAnEndingLetsABatchGoOn` fails without that. |
 | A new client's post has no place in lower shards until its home answers. | The record, under all faults | The manual now says so. That cause is by reading. |
 | Seed 2000820001 said that a failed transfer was saved. | A fresh seed | The simulator was wrong. The job had posted, was cut off, and was rightly told that it was saved, but its later loss overwrote the simulator's note of the post. Fixed by b8f4f353. |
 
