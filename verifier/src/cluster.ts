@@ -45,7 +45,7 @@ export const latestTimeOf = ({ signers }: Certificate): bigint =>
 const ownersDomains = ["cluster", "credential", "revocation"];
 
 /** The latest rules that this verifier can judge. */
-export const knownRules = 5;
+export const knownRules = 6;
 /** The latest that a file allows if it names none. */
 export const unnamedRules = 5;
 

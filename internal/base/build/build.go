@@ -4,7 +4,7 @@ package build
 import "runtime/debug"
 
 // Version is this release's number, which heads its section of the changelog.
-const Version = "0.6.0" + suffix
+const Version = "0.7.0" + suffix
 
 // Commit is the commit that the program was built from, or empty if go build did not record one.
 func Commit() string {

@@ -18,9 +18,6 @@ const TellEvery = time.Second
 // TellOfCallers keeps the first shard's witnesses told of the callers that know fewer rules than this program, until ctx ends.
 // The witnesses see this program's own release, so there is nothing to say of the others, and usually no link is made.
 func TellOfCallers(ctx context.Context, member *cluster.Member, count func() core.Census) {
-	if cluster.KnownRules == cluster.EarliestRules {
-		return // no older caller is admitted
-	}
 	var links []*Link
 	hangUp := func() { // which makes each witness forget
 		for _, l := range links {

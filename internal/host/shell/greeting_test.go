@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net/netip"
@@ -47,7 +48,7 @@ func (n *network) refuse(witness int, reply string) {
 
 func TestADiallerThatLacksTheRulesIsRefusedAndLogged(t *testing.T) {
 	for greeting, want := range map[string]string{
-		"\x00\x02\x00\x00":              "runs rules 5 on lockledger " + build.Version + ", and lockledger 0.3.0 or earlier knows only",
+		"\x00\x02\x00\x00":              fmt.Sprint("runs rules ", cluster.KnownRules) + " on lockledger " + build.Version + ", and lockledger 0.3.0 or earlier knows only",
 		"\x00\x04\x00\x00\x050.5.0":     "and lockledger 0.5.0 knows only those up to 4",
 		"\x00\x04\x00\x00\x03\x1b[Hnew": "and lockledger of an unknown version",
 	} {
@@ -61,7 +62,7 @@ func TestADiallerThatLacksTheRulesIsRefusedAndLogged(t *testing.T) {
 		must(io.WriteString(c, greeting))(t)
 		reply, _ := io.ReadAll(c)
 		// Every release reads the first byte in the same way, and every later one the rest.
-		if c.Close(); !bytes.HasPrefix(reply, []byte{1, 0, 5, byte(len(build.Version))}) || string(reply[4:]) != build.Version {
+		if c.Close(); !bytes.HasPrefix(reply, []byte{1, 0, cluster.KnownRules, byte(len(build.Version))}) || string(reply[4:]) != build.Version {
 			t.Errorf("%q is answered with %q", greeting, reply)
 		}
 		if line := next(t, log); !strings.Contains(line, want) || !strings.Contains(line, worker.Key.Public().String()) {

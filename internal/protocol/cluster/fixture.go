@@ -33,9 +33,17 @@ func Generate(seed uint64, witnesses, coordinators, shards int) *Fixture {
 	}
 	x.File = New(leaders, sites, shards)
 	x.File.ID = sha256.Sum256(fmt.Appendf(nil, "fixture %d", seed))
-	x.File.Rules = 0 // the released vectors have these files, and tests run logs of any rules under them
 	x.File.Sign(x.Owner)
 	return x
+}
+
+// Under returns the cluster as if it had been made under other rules. With zero its file names none, as before 0.6.0.
+func (x *Fixture) Under(rules uint16) *Fixture {
+	under, file := *x, *x.File
+	file.Rules = rules
+	file.Sign(x.Owner)
+	under.File = &file
+	return &under
 }
 
 // Node returns the nth node of a role, for any n.

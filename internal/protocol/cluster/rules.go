@@ -13,7 +13,7 @@ import (
 
 const (
 	// KnownRules are the latest that this release can run and judge. Package wire says what each number means.
-	KnownRules = 5 + build.Ahead
+	KnownRules = 6 + build.Ahead
 	// EarliestRules are those of a file that names none. No file names earlier ones.
 	EarliestRules = 5
 )

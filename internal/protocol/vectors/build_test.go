@@ -18,7 +18,7 @@ import (
 
 // The same five witnesses serve both shards, so only the signed bytes tell the shards apart.
 var (
-	x        = cluster.Generate(1, 5, 2, 2)
+	x        = cluster.Generate(1, 5, 2, 2).Under(0) // as in the released vectors
 	id       = x.File.ID
 	leader   = x.Coordinator(0).Key
 	standby  = x.Coordinator(1).Key

@@ -16,7 +16,10 @@ import java.util.regex.Pattern;
  */
 public final class Cluster {
   /** The latest rules by which this library can check a proof. */
-  public static final int KNOWN_RULES = 5;
+  public static final int KNOWN_RULES = 6;
+
+  /** The rules of a cluster file that names none. */
+  private static final int UNNAMED_RULES = 5;
   private static final Pattern TERM = Pattern.compile("(\\d+\\.?\\d*|\\.\\d+)(ms|\u00b5s|us|ns|h|m|s)");
   private static final Map<String, Double> NANOSECONDS =
       Map.of("h", 3600e9, "m", 60e9, "s", 1e9, "ms", 1e6, "\u00b5s", 1e3, "us", 1e3, "ns", 1.0);
@@ -35,7 +38,7 @@ public final class Cluster {
     owners.add(key(file.get("owner")));
     version = file.get("version").number();
     set = previous == null ? 0 : version;
-    rules = file.has("rules") ? file.get("rules").number() : KNOWN_RULES;
+    rules = file.has("rules") ? file.get("rules").number() : UNNAMED_RULES;
     must(0 < version && version < 1L << 32 && 0 < rules && rules < 1 << 16, "invalid", "its version is out of range");
     var values =
         new ArrayList<>(List.of(number(4, version), number(2, file.get("incarnation").number()), owners.get(0)));

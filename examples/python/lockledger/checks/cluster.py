@@ -10,7 +10,8 @@ from typing import Any, NamedTuple
 from .encoding import Reader, Refusal, counted, digest, hash_of, must, number
 from .signatures import verifies
 
-KNOWN_RULES = 5
+KNOWN_RULES = 6
+UNNAMED_RULES = 5  # of a cluster file that names none
 _NANOSECONDS = {"h": 3600 * 10**9, "m": 60 * 10**9, "s": 10**9, "ms": 10**6, "µs": 1000, "us": 1000, "ns": 1}
 _SIGNER_SIZE = 73
 
@@ -56,7 +57,7 @@ class Cluster:
         self.version: int = file["version"]
         self.set = self.version if previous else 0
         self.line: list[Cluster] = [*(previous.line if previous else ()), self]
-        self.rules: int = file.get("rules", KNOWN_RULES)
+        self.rules: int = file.get("rules", UNNAMED_RULES)
         self.issuers = [bytes.fromhex(key) for key in file.get("issuers", ())] if previous else []
         shards = [shard["witnesses"] for shard in file["shards"]]
         self.witnesses = [[bytes.fromhex(node["key"]) for node in shard] for shard in shards]

@@ -1,5 +1,3 @@
-//go:build next
-
 package scenarios
 
 import (
@@ -12,7 +10,7 @@ import (
 )
 
 func TestRulesRiseOnlyByTheOwnersOrder(t *testing.T) {
-	w, c := written(t, sim.Config{Shards: 2})
+	w, c := written(t, sim.Config{Shards: 2, Rules: wire.Rules - 1})
 	tried := 0
 	w.Tap(func(p *sim.Packet) {
 		if sim.Is[*wire.Tried](p) {
@@ -29,7 +27,7 @@ func TestRulesRiseOnlyByTheOwnersOrder(t *testing.T) {
 				}
 			}
 		}
-		if (tried > 0) != (want == wire.Rules) {
+		if (tried > 0) != wire.TrialMessage.In(want) {
 			t.Fatalf("%d later messages were sent under rules %d", tried, want)
 		}
 	}
