@@ -20,7 +20,8 @@ import lockledger.checks.Refusal;
 
 /**
  * A worker's client of its agents. It checks every answer against the cluster file in its profile. Threads may share
- * one. Interrupting a thread gives its call up, and a write may then have been saved.
+ * one. Interrupting a thread gives its call up, and a write may then have been saved. The ending of a grant from
+ * acquire that holds an id is sent all the same.
  */
 public final class Agent implements AutoCloseable {
   private static final Duration FOR_EVER = Duration.ofDays(36_500);
@@ -54,13 +55,13 @@ public final class Agent implements AutoCloseable {
     if (profile == null || agents == null) {
       throw new IOException("set LOCKLEDGER_PROFILE and LOCKLEDGER_AGENTS");
     }
-    return open(Path.of(profile), agents.split(",", -1));
+    return open(Path.of(profile), agents.split("[,\\s]"));
   }
 
   /** Takes the worker's profile, and each agent as HOST:PORT. It connects at the first call. */
   public static Agent open(Path profile, String... agents) throws IOException {
-    var addresses =
-        new ArrayList<>(Arrays.stream(agents.length > 0 ? agents : new String[] {""}).map(String::strip).toList());
+    var listed = Arrays.stream(agents).map(String::strip).filter(agent -> !agent.isEmpty()).distinct().toList();
+    var addresses = new ArrayList<>(listed.isEmpty() ? List.of("") : listed);
     for (String address : addresses) {
       if (!address.matches(".+:[1-9][0-9]{0,4}") || Integer.parseInt(address.replaceAll(".*:", "")) > 65_535) {
         throw new IllegalArgumentException("an agent's address must be HOST:PORT, and not \"" + address + '"');
@@ -151,9 +152,9 @@ public final class Agent implements AutoCloseable {
     Stream stream = network.stream(deadline);
     List<Cluster> then = network.profile.trust.files();
     Bytes options = Wire.withTurn(options(job.once(), null, false).apply(nonce), turn);
-    var sent = stream.start(Wire.APPLY, Bytes.join(options, Wire.records(Wire.APPLY, claims)), null, deadline);
+    var sent = stream.start(Wire.APPLY, Bytes.join(options, Wire.records(Wire.APPLY, claims)), null);
     return () -> {
-      Stream.Answer answer = stream.await(Wire.APPLY, sent, deadline);
+      Stream.Answer answer = stream.await(sent, deadline);
       new Judge(network, stream, Wire.APPLY, checked, nonce).require(answer, proof -> checked.check(then, proof));
       return recordsOf(new Done(checked, null), claims);
     };
@@ -195,6 +196,9 @@ public final class Agent implements AutoCloseable {
   /**
    * Runs job under the locks and commits what it has set, or nothing if it throws. Returns the job's result.
    *
+   * <p>A job that writes any of its exclusive records must set, delete or keep each of them. Otherwise nothing is
+   * written, its id is marked as failed, and update throws an IllegalStateException.
+   *
    * <p>After a passing failure it starts again, unless the job has itself ended the grant. A commit that may have been
    * saved is tried again only if the locks have an id.
    */
@@ -207,17 +211,42 @@ public final class Agent implements AutoCloseable {
       boolean isJobsOwn = false;
       try (Grant grant = acquire(locks, true, attempts.deadline)) {
         attempts.forgetDoubt(); // the id is still free, so no earlier commit was saved
-        isJobsOwn = true;
-        T result = run(job, grant, locks.once != null);
-        isJobsOwn = !grant.endJob();
-        grant.commit();
-        return result;
+        grant.beginJob();
+        try {
+          isJobsOwn = true;
+          T result = run(job, grant, locks.once != null);
+          isJobsOwn = !grant.endJob();
+          grant.commit();
+          return result;
+        } catch (IllegalStateException e) {
+          // That refusal comes from this commit, or from the job's own.
+          throw grant.isIncomplete(e) && locks.once != null ? markFailed(locks, grant, e, attempts) : e;
+        }
       } catch (AgentException e) {
         if (isJobsOwn) {
           throw e;
         }
         attempts.pauseAfter(e);
       }
+    }
+  }
+
+  /** Marks the id of a job that has run and is not whole, since it may have acted elsewhere. Returns what to throw. */
+  private IllegalStateException markFailed(Locks locks, Grant first, IllegalStateException refusal, Attempts attempts) {
+    try {
+      for (boolean again = false; ; again = true) {
+        try (Grant grant = again ? acquire(locks, true, attempts.deadline) : first) {
+          grant.markFailed();
+          return refusal;
+        } catch (AgentException e) {
+          attempts.pauseAfter(e);
+        }
+      }
+    } catch (AgentException e) {
+      if (e.reason().equals("job-failed")) { // an attempt without a reply has marked it
+        return refusal;
+      }
+      return new IllegalStateException(refusal.getMessage() + ". Its id may not be marked as failed", e);
     }
   }
 
@@ -241,6 +270,7 @@ public final class Agent implements AutoCloseable {
   private Grant acquire(Locks locks, boolean repeatable, long deadline) throws AgentException {
     Form.Kind form = locks.noWait ? Form.Kind.TRY : Form.Kind.ACQUIRE;
     Done done = call(Wire.ACQUIRE, form, locks.records, locks.once, options(locks.once, locks, repeatable), deadline);
+    done.hold.actsElsewhere = locks.once != null && !repeatable;
     return new Grant(network, done.hold, done.checked);
   }
 
@@ -296,6 +326,9 @@ public final class Agent implements AutoCloseable {
     Stream.Answer answer = stream.call(kind, body.apply(nonce), null, deadline);
     try {
       new Judge(network, stream, kind, checked, nonce).require(answer, proof -> checked.check(then, proof));
+      if (answer.hold() != null && answer.hold().stale) {
+        renewBeforeUse(answer.hold(), deadline);
+      }
     } catch (AgentException e) {
       if (answer.hold() != null) {
         stream.release(answer.hold());
@@ -303,6 +336,19 @@ public final class Agent implements AutoCloseable {
       throw e;
     }
     return new Done(checked, answer.hold());
+  }
+
+  private static void renewBeforeUse(Stream.Hold hold, long deadline) throws AgentException {
+    try {
+      hold.stream().call(Wire.RENEW, hold.reference(), hold, deadline);
+    } catch (AgentException e) {
+      if (e.code() == Code.CANCELED || deadline - System.nanoTime() <= 0) {
+        throw e;
+      }
+    }
+    if (hold.stale) {
+      throw AgentException.unanswered(false, "the grant could not be renewed after its wait");
+    }
   }
 
   private static Map<String, Found> recordsOf(Done done, List<Form.Claim> claims) {

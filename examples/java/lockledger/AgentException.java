@@ -52,9 +52,23 @@ public final class AgentException extends Exception {
     return error;
   }
 
+  /** Returns the error of a Hello that a peer has refused. That may be a stranger, so nothing else is believed. */
+  static AgentException unwelcome(Code said, String why) {
+    var error = new AgentException(said == Code.PERMISSION_DENIED ? said : Code.UNAVAILABLE, why);
+    error.movable = true;
+    return error;
+  }
+
   /** Returns what a job is told in place of "busy", if an earlier try of its own may be the cause. */
   static AgentException maybeOwnLocks() {
     return new AgentException(Code.UNAVAILABLE, "a try has been cut off, and may still hold the records");
+  }
+
+  /** Returns an equal error, for one of several callers, each of which marks its own. */
+  AgentException copy() {
+    var error = new AgentException(code, reason, getMessage().substring((code + ": ").length()));
+    error.movable = movable;
+    return error;
   }
 
   public Code code() {

@@ -1,12 +1,13 @@
 package lockledger;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -34,8 +35,13 @@ public final class Grant implements AutoCloseable {
   private volatile String missed;
 
   private final ReentrantLock saving = new ReentrantLock();
-  private final Map<Bytes, Bytes> writes = new HashMap<>(); // it guards itself and sealed
+  private final Map<Bytes, Bytes> writes = new HashMap<>(); // it guards itself, kept and sealed
+  private final Set<Bytes> kept = new HashSet<>();
   private boolean sealed;
+  /** It is a job's of update, and so must be saved whole. */
+  private volatile boolean inUpdate;
+  /** Why commit has refused that job. */
+  private volatile IllegalStateException incomplete;
   /** The call that has ended it, and its error. A repeat has the same outcome. */
   private int endedBy;
   private AgentException failure;
@@ -84,6 +90,17 @@ public final class Grant implements AutoCloseable {
 
   public void delete(String name) {
     read(name, held -> write(name, null));
+  }
+
+  /**
+   * Says that the job leaves a record as it is. If that is also set or deleted, the commit fails. A job of update that
+   * writes any of its exclusive records must set, delete or keep each of them.
+   */
+  public void keep(String name) {
+    found(name);
+    synchronized (writes) {
+      kept.add(Bytes.of(name));
+    }
   }
 
   private Void write(String text, Bytes value) {
@@ -151,28 +168,23 @@ public final class Grant implements AutoCloseable {
       endedBy = endedBy == 0 ? Wire.RELEASE : endedBy;
       over.complete(null);
       if (!hold.ended.isDone()) {
-        awaitBriefly(hold.stream().release(hold));
+        Apart.resultOf(hold.stream().release(hold), Stream.BRIEF_MS);
       }
+    } catch (ExecutionException | TimeoutException e) {
+      // The locks go when the agent's promise has run out.
     } finally {
       saving.unlock();
     }
   }
 
-  /** Waits through an interrupt. It has no timer, whose queue all threads would share. */
-  private static void awaitBriefly(Future<?> answer) {
-    boolean interrupted = false;
-    for (long until = System.nanoTime() + Stream.BRIEF_NS; !answer.isDone() && until - System.nanoTime() > 0; ) {
-      try {
-        answer.get(until - System.nanoTime(), NANOSECONDS);
-      } catch (InterruptedException e) {
-        interrupted = true;
-      } catch (ExecutionException | TimeoutException e) {
-        break;
-      }
-    }
-    if (interrupted) {
-      Thread.currentThread().interrupt();
-    }
+  /** Has commit refuse a job that writes only some of its exclusive records, and does not keep the others. */
+  void beginJob() {
+    inUpdate = true;
+  }
+
+  /** Reports whether error is that refusal. */
+  boolean isIncomplete(Exception error) {
+    return error == incomplete;
   }
 
   /** Refuses all later writes. Reports whether the job has left it to update to end the grant. */
@@ -217,6 +229,9 @@ public final class Grant implements AutoCloseable {
 
   private void saveOnce(int kind) throws AgentException {
     Map<Integer, Bytes> expected = expectedOf(kind);
+    if (kind == Wire.COMMIT && !over.isDone()) { // a job that has stopped for the loss is run again
+      requireWhole();
+    }
     endedBy = kind;
     failure = new AgentException(Code.UNKNOWN, "the commit was interrupted");
     try {
@@ -253,6 +268,26 @@ public final class Grant implements AutoCloseable {
       return checked.writesOf(kind == Wire.COMMIT ? writes : new HashMap<>(), kind == Wire.MARK_FAILED);
     } catch (Refusal refusal) {
       throw Judge.errorOf(refusal);
+    }
+  }
+
+  /** Refuses writes that may be only a part of the job, as after a failure that the job has hidden. */
+  private void requireWhole() throws AgentException {
+    synchronized (writes) {
+      for (Bytes name : kept) {
+        if (writes.containsKey(name)) {
+          throw new AgentException(Code.INVALID_ARGUMENT, "\"" + name + "\" is both kept and written");
+        }
+      }
+      for (Form.Claim claim : checked.form.claims) {
+        Bytes name = claim.name();
+        boolean due = inUpdate && !writes.isEmpty() && claim.mode() == Form.EXCLUSIVE && claim.issued() == null;
+        if (due && !writes.containsKey(name) && !kept.contains(name)) {
+          incomplete = new IllegalStateException("a job that writes must set, delete or keep each of its exclusive"
+              + " records, and this one has left out \"" + name + "\", so no record was written");
+          throw incomplete;
+        }
+      }
     }
   }
 

@@ -10,6 +10,7 @@ import static lockledger.AgentException.Code.RESOURCE_EXHAUSTED;
 import static lockledger.AgentException.Code.UNAVAILABLE;
 import static lockledger.AgentException.Code.UNKNOWN;
 
+import java.util.Set;
 import java.util.function.ToIntFunction;
 import lockledger.checks.Bytes;
 import lockledger.checks.Checked;
@@ -19,6 +20,11 @@ import lockledger.checks.Refusal;
 
 /** Turns the answer to a call of some kind into its outcome, which only its proof decides. */
 record Judge(Network network, Stream stream, int kind, Checked checked, Bytes nonce) {
+  /** These codes and reasons say only that the agent has not served the call, which it can always bring about. */
+  private static final Set<String> REFUSALS = Set.of("ABORTED/", "DEADLINE_EXCEEDED/overloaded", "INVALID_ARGUMENT/",
+      "NOT_FOUND/", "OUT_OF_RANGE/", "PERMISSION_DENIED/", "RESOURCE_EXHAUSTED/", "UNAVAILABLE/frozen",
+      "UNAVAILABLE/full", "UNAVAILABLE/stopping", "UNIMPLEMENTED/");
+
   /** Returns only if the call is done. */
   void require(Stream.Answer answer, ToIntFunction<Bytes> check) throws AgentException {
     AgentException said = null;
@@ -47,11 +53,7 @@ record Judge(Network network, Stream stream, int kind, Checked checked, Bytes no
       throw leave("it says that the call is done, and its proof does not show that", lie);
     }
     if (kind == Wire.CALL_OFF && (shown == Checked.DONE || shown == Checked.REFUSED || shown == Checked.CALLED_OFF)) {
-      // The job is stopped, but the agent has found an earlier run, or could not look.
-      if (said != null) {
-        throw said.reason().matches("may-have-run|too-old") ? said : hearsay(said);
-      }
-      return;
+      return; // whatever the agent says of earlier runs, since the worker looks for those itself
     }
     if (shown != Checked.DONE) {
       throw proved(errorOf(shown));
@@ -91,15 +93,15 @@ record Judge(Network network, Stream stream, int kind, Checked checked, Bytes no
     return AgentException.unanswered(Wire.writes(kind), why);
   }
 
-  /** A worker acts on answers about ids and conditions, so those count only with a proof. */
+  /** Returns an error that says nothing of a write, an id, a condition or a busy record. */
   private AgentException hearsay(AgentException said) {
-    boolean needsProof = said.isAboutAnId() || said.reason().matches("busy|condition|too-early");
-    if (Wire.writes(kind) || said.code() == UNKNOWN || needsProof) {
-      return new AgentException(
-          Wire.writes(kind) ? UNKNOWN : UNAVAILABLE, "the agent says, with no proof: " + said.getMessage());
+    String why = "the agent says, with no proof: " + said.getMessage();
+    if (Wire.writes(kind) || !REFUSALS.contains(said.code() + "/" + said.reason())) {
+      return new AgentException(Wire.writes(kind) ? UNKNOWN : UNAVAILABLE, why);
     }
-    said.movable = said.reason().equals("stopping");
-    return said;
+    var error = new AgentException(said.code(), said.reason(), why);
+    error.movable = said.reason().equals("stopping");
+    return error;
   }
 
   /** Returns the error for a call that the cluster would refuse. */

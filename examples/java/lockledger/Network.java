@@ -1,31 +1,21 @@
 package lockledger;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static lockledger.checks.Bytes.join;
 import static lockledger.checks.Bytes.number;
 
-import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.net.Socket;
-import java.nio.file.attribute.FileTime;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.CertificateException;
-import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
-import javax.net.ssl.KeyManagerFactory;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLSocket;
-import javax.net.ssl.TrustManager;
-import javax.net.ssl.X509TrustManager;
 import lockledger.AgentException.Code;
 import lockledger.checks.Bytes;
 import lockledger.checks.Cluster;
@@ -33,16 +23,15 @@ import lockledger.checks.Refusal;
 
 /** A worker's streams to its agents. New calls go to one of them. See journal/choosing-an-agent.md. */
 final class Network {
-  private static final int DIAL_MS = 3000, FIRST_DOUBT_MS = 2000, LONGEST_DOUBT_MS = 60_000, SHUN_MS = 3_600_000;
+  private static final int FIRST_DOUBT_MS = 2000, LONGEST_DOUBT_MS = 60_000, SHUN_MS = 3_600_000, LOOK_MS = 500;
   static volatile int returnAfterMs = 60_000;
 
   final Profile profile;
   final List<String> addresses;
-  private final ReentrantLock dialling = new ReentrantLock();
   private final List<Stream> streams = new ArrayList<>();
-  private final Future<?> watch;
+  /** The dial for which new calls wait, or null. It has a thread of its own, so that each can leave at its deadline. */
+  private CompletableFuture<Stream> dialling;
   private volatile Stream current;
-  private volatile FileTime certificateAge;
   private volatile boolean closed;
   /** Where the current one is among the addresses. */
   private volatile int at = -1;
@@ -57,11 +46,18 @@ final class Network {
     this.addresses = addresses;
     shunned = new long[addresses.size()];
     Arrays.fill(shunned, Long.MIN_VALUE);
-    watch = Stream.TIMER.scheduleWithFixedDelay(() -> {
-      if (current != null && !profile.certificateAge().equals(certificateAge)) {
-        current.retired = true; // the next dial shows the new certificate
+    Apart.daemon(this::watchCertificate).start();
+  }
+
+  /** Has a thread of its own, since the profile's volume can hang. */
+  private void watchCertificate() {
+    for (; !closed; LockSupport.parkNanos(MILLISECONDS.toNanos(LOOK_MS))) {
+      profile.refresh();
+      Stream stream = current;
+      if (stream != null && stream.shown != profile.certificate) {
+        stream.retired = true; // the next dial shows the new one
       }
-    }, 1, 1, SECONDS);
+    }
   }
 
   /** Returns the stream for new calls. Its error is movable if another agent may answer. */
@@ -70,30 +66,64 @@ final class Network {
     if (usual != null && !usual.retired) {
       long due = returnAt.get();
       if (at > 0 && Clock.now() >= due && returnAt.compareAndSet(due, nextReturn())) {
-        Stream.daemon(() -> tryReturn(usual)).start();
+        Apart.daemon(() -> tryReturn(usual)).start();
       }
       return usual;
     }
     try {
-      if (!dialling.tryLock(deadline - System.nanoTime(), NANOSECONDS)) {
-        throw new AgentException(Code.UNAVAILABLE, "no agent has answered in time");
-      }
+      return nextStream().get(deadline - System.nanoTime(), NANOSECONDS);
+    } catch (ExecutionException e) {
+      throw ((AgentException) e.getCause()).copy();
+    } catch (TimeoutException e) {
+      throw new AgentException(Code.UNAVAILABLE, "no agent has answered in time");
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new AgentException(Code.CANCELED, "the thread was interrupted");
     }
-    try {
-      if (closed) {
-        throw new AgentException(Code.CANCELED, "the client is closed");
-      }
-      if (current == null || current.retired) {
-        leaveFor((at + 1) % addresses.size());
-        take(dial(addresses.get(at), deadline));
-      }
-      return current;
-    } finally {
-      dialling.unlock();
+  }
+
+  private synchronized Future<Stream> nextStream() throws AgentException {
+    if (closed) {
+      throw closedError();
     }
+    if (current != null && !current.retired) {
+      return CompletableFuture.completedFuture(current);
+    }
+    if (dialling == null) {
+      leaveFor((at + 1) % addresses.size());
+      String address = addresses.get(at);
+      Apart.daemon(() -> dial(address)).start();
+      dialling = new CompletableFuture<>();
+    }
+    return dialling;
+  }
+
+  private void dial(String address) {
+    Stream stream = null;
+    AgentException failure = AgentException.unanswered(false, "the dial of " + address + " has failed");
+    try {
+      stream = Dial.to(this, address);
+    } catch (AgentException e) {
+      failure = e;
+    } finally {
+      endDial(stream, failure);
+    }
+  }
+
+  private synchronized void endDial(Stream stream, AgentException failure) {
+    if (stream == null) {
+      dialling.completeExceptionally(failure);
+    } else if (closed) {
+      stream.close();
+    } else {
+      take(stream);
+      dialling.complete(stream);
+    }
+    dialling = null;
+  }
+
+  private static AgentException closedError() {
+    return new AgentException(Code.CANCELED, "the client is closed");
   }
 
   private void leaveFor(int next) {
@@ -129,20 +159,17 @@ final class Network {
     int to = better[(int) (Math.random() * better.length)];
     Stream stream;
     try {
-      stream = dial(addresses.get(to), Agent.deadlineAfter(Duration.ofMillis(DIAL_MS)));
+      stream = Dial.to(this, addresses.get(to));
     } catch (AgentException stillDown) {
       return;
     }
-    dialling.lock();
-    try {
-      if (current == from && !from.retired) {
+    synchronized (this) {
+      if (current == from && !from.retired && !closed) {
         leaveFor(to);
         take(stream);
       } else {
         stream.close();
       }
-    } finally {
-      dialling.unlock();
     }
   }
 
@@ -164,57 +191,12 @@ final class Network {
     }
   }
 
-  private Stream dial(String address, long deadline) throws AgentException {
-    int colon = address.lastIndexOf(':'), port = Integer.parseInt(address.substring(colon + 1));
-    int patience = (int) Math.max(1, Math.min(DIAL_MS, (deadline - System.nanoTime()) / 1_000_000));
-    var plain = new Socket();
-    Stream stream = null;
-    try {
-      FileTime shown = profile.certificateAge();
-      plain.setTcpNoDelay(true);
-      plain.connect(new InetSocketAddress(address.substring(0, colon), port), patience);
-      var socket = (SSLSocket) tls().getSocketFactory().createSocket(plain, null, port, true);
-      socket.setEnabledProtocols(new String[] {"TLSv1.3"});
-      socket.setSoTimeout(patience);
-      socket.startHandshake();
-      socket.setSoTimeout(0);
-      Credential agent = Credential.in((X509Certificate) socket.getSession().getPeerCertificates()[0]);
-      stream = new Stream(address, plain, socket);
-      Bytes program = join(number(2, Cluster.KNOWN_RULES), number(2, 4), Bytes.of("java"));
-      Stream.Answer greeting = stream.call(Wire.HELLO, join(number(2, 1), number(2, 0), program), null, deadline);
-      if (greeting.failed()) {
-        AgentException refusal = Wire.failure(greeting.body()).error();
-        throw refusal.code() == Code.PERMISSION_DENIED ? refusal
-                                                       : AgentException.unanswered(false, refusal.getMessage());
-      }
-      admit(stream, agent);
-      certificateAge = shown;
-      return stream;
-    } catch (IOException | GeneralSecurityException | Refusal e) {
-      throw AgentException.unanswered(false, "cannot reach the agent at " + address + ": " + e.getMessage());
-    } finally {
-      if (stream == null || stream.peer == null) {
-        Stream.closeQuietly(plain);
-      }
-    }
-  }
-
-  private void admit(Stream stream, Credential agent) throws CertificateException {
-    try {
-      while (!agent.isFrom(profile.newest())) { // only a later file may name its owner
-        follow(stream, 0);
-      }
-    } catch (Refusal | AgentException e) {
-      throw new CertificateException("its certificate is not from this cluster's owner", e);
-    }
-    stream.peer = agent.key();
-  }
-
   /** Takes one step towards a later cluster file in a shard. */
   void follow(Stream stream, int shard) throws AgentException {
     Cluster trusted = profile.trust.files().get(shard);
     Bytes body = join(Wire.NO_OPTIONS, number(2, shard), number(4, trusted.set));
-    Stream.Answer answer = stream.call(Wire.HAND_OVER, body, null, System.nanoTime() + Stream.BRIEF_NS);
+    long deadline = Agent.deadlineAfter(Duration.ofMillis(Stream.BRIEF_MS));
+    Stream.Answer answer = stream.call(Wire.HAND_OVER, body, null, deadline);
     Refusal.must(!answer.failed(), "file", "it cites a later cluster file, and shows no hand-over");
     try {
       profile.follow(shard, trusted, answer.body());
@@ -227,42 +209,14 @@ final class Network {
   }
 
   void close() {
-    closed = true;
-    watch.cancel(false);
-    dialling.lock();
-    try {
-      streams.forEach(Stream::close);
-    } finally {
-      dialling.unlock();
+    List<Stream> open;
+    synchronized (this) {
+      closed = true;
+      open = List.copyOf(streams);
+      if (dialling != null) {
+        dialling.completeExceptionally(closedError());
+      }
     }
-  }
-
-  SSLContext tls() throws IOException, GeneralSecurityException {
-    var keys = KeyStore.getInstance("JKS");
-    keys.load(null, null);
-    keys.setKeyEntry("own", profile.key(), new char[0], new X509Certificate[] {profile.certificate()});
-    var managers = KeyManagerFactory.getInstance("SunX509");
-    managers.init(keys, new char[0]);
-    var context = SSLContext.getInstance("TLSv1.3");
-    context.init(managers.getKeyManagers(), new TrustManager[] {new AnyClient()}, null);
-    return context;
-  }
-
-  /** Lets the handshake finish. Whether the owner has made the certificate is for admit to say. */
-  private static final class AnyClient implements X509TrustManager {
-    @Override
-    public void checkServerTrusted(X509Certificate[] chain, String kind) throws CertificateException {
-      Credential.in(chain[0]);
-    }
-
-    @Override
-    public void checkClientTrusted(X509Certificate[] chain, String kind) throws CertificateException {
-      throw new CertificateException("a worker serves nobody");
-    }
-
-    @Override
-    public X509Certificate[] getAcceptedIssuers() {
-      return new X509Certificate[0];
-    }
+    open.forEach(Stream::close);
   }
 }

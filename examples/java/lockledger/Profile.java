@@ -8,20 +8,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.FileTime;
 import java.security.GeneralSecurityException;
-import java.security.KeyFactory;
-import java.security.PrivateKey;
 import java.security.Signature;
-import java.security.cert.CertificateFactory;
-import java.security.cert.X509Certificate;
-import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Callable;
 import lockledger.checks.Bytes;
 import lockledger.checks.Checked;
 import lockledger.checks.Cluster;
@@ -35,14 +29,15 @@ final class Profile {
   private static final int BAD_AGENT = 37, MAX_RECEIVED = 64 << 10;
 
   final Trust trust;
+  /** The latest that could be read. */
+  volatile Certificate certificate;
   private final Path dir;
 
   Profile(Path dir) throws IOException {
     this.dir = dir;
     try {
       trust = new Trust(trustedFiles());
-      key();
-      certificate();
+      certificate = Certificate.in(dir);
     } catch (Refusal | GeneralSecurityException e) {
       throw new IOException(dir + " is no usable profile: " + e.getMessage(), e);
     }
@@ -79,36 +74,29 @@ final class Profile {
     return Collections.max(trust.files(), Comparator.comparing(file -> file.set));
   }
 
-  X509Certificate certificate() throws IOException, GeneralSecurityException {
-    try (var in = Files.newInputStream(dir.resolve("cert.pem"))) {
-      return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(in);
-    }
-  }
-
-  PrivateKey key() throws IOException, GeneralSecurityException {
-    byte[] der =
-        Base64.getMimeDecoder().decode(Files.readString(dir.resolve("key.pem")).replaceAll("-----.*-----", ""));
-    return KeyFactory.getInstance("Ed25519").generatePrivate(new PKCS8EncodedKeySpec(der));
-  }
-
-  /** Returns a time that changes when the certificate is renewed. */
-  FileTime certificateAge() {
+  /** Reads a certificate that has been renewed. It can hang, with the profile's volume. */
+  void refresh() {
     try {
-      return Files.getLastModifiedTime(dir.resolve("cert.pem"));
-    } catch (IOException e) {
-      return FileTime.fromMillis(0);
+      if (!Certificate.ageIn(dir).equals(certificate.age())) {
+        certificate = Certificate.in(dir);
+      }
+    } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
+      // It may be half renewed.
     }
   }
 
   /** Checks the hand-over that ends a file, unless another call has done so, and saves it for the next start. */
-  synchronized void follow(int shard, Cluster ended, Bytes handOver) {
-    if (trust.files().get(shard) != ended) {
-      return;
+  void follow(int shard, Cluster ended, Bytes handOver) {
+    Path path;
+    synchronized (this) {
+      if (trust.files().get(shard) != ended) {
+        return;
+      }
+      path = handOverPath(shard);
+      trust.follow(shard, handOver);
     }
-    Path path = handOverPath(shard);
-    trust.follow(shard, handOver);
     try {
-      save(path, handOver);
+      Apart.within(Stream.BRIEF_MS, () -> save(path, handOver));
     } catch (IOException e) {
       LOG.log(System.Logger.Level.WARNING, "could not save the new cluster file", e);
     }
@@ -122,33 +110,36 @@ final class Profile {
   /** Saves a signed report of an agent's first lie, for `lockledger verify`. Returns where, or why it cannot. */
   String report(Bytes agent, Checked call, Bytes received) {
     Path path = dir.resolve("evidence/report-bad-agent-" + agent.slice(0, 8).hex() + ".bin");
-    Cluster cluster = newest();
     Bytes record = call.form.claims.get(0).name();
     try {
-      Credential own = Credential.in(certificate());
-      Bytes accusation =
-          join(number(1, BAD_AGENT), number(2, cluster.shardOf(record)), number(8, cluster.set << 32 | 1), agent);
-      Bytes particulars = join(Bytes.zeros(1 + 40 + 8), record.counted(4), Bytes.zeros(8));
-      received = received.slice(0, Math.min(received.size(), MAX_RECEIVED));
-      Bytes report = join(accusation, own.key(), own.role(), own.enrolment(), particulars, received.counted(4));
-      var signer = Signature.getInstance("Ed25519");
-      signer.initSign(key());
-      signer.update(Bytes.digest(2, "report", cluster.id, report).toArray());
-      if (!Files.exists(path)) {
-        save(path,
-            join(Bytes.of("lockledger/2/evidence\n"), cluster.id, number(1, 6), report, Bytes.copyOf(signer.sign())));
-      }
+      Callable<Path> saveNew = () -> Files.exists(path) ? path : save(path, signedReport(agent, record, received));
+      Apart.within(Stream.BRIEF_MS, saveNew);
       return "the evidence is in " + path;
-    } catch (IOException | GeneralSecurityException e) {
-      return "the evidence could not be saved: " + e;
+    } catch (IOException e) {
+      return "the evidence could not be saved: " + e.getMessage();
     }
   }
 
-  private static void save(Path path, Bytes content) throws IOException {
+  private Bytes signedReport(Bytes agent, Bytes record, Bytes received) throws GeneralSecurityException {
+    Cluster cluster = newest();
+    Certificate signing = certificate;
+    Credential own = Credential.in(signing.shown());
+    Bytes accusation =
+        join(number(1, BAD_AGENT), number(2, cluster.shardOf(record)), number(8, cluster.set << 32 | 1), agent);
+    Bytes particulars = join(Bytes.zeros(1 + 40 + 8), record.counted(4), Bytes.zeros(8));
+    Bytes excerpt = received.slice(0, Math.min(received.size(), MAX_RECEIVED));
+    Bytes report = join(accusation, own.key(), own.role(), own.enrolment(), particulars, excerpt.counted(4));
+    var signer = Signature.getInstance("Ed25519");
+    signer.initSign(signing.key());
+    signer.update(Bytes.digest(2, "report", cluster.id, report).toArray());
+    return join(Bytes.of("lockledger/2/evidence\n"), cluster.id, number(1, 6), report, Bytes.copyOf(signer.sign()));
+  }
+
+  private static Path save(Path path, Bytes content) throws IOException {
     Path draft = Files.createTempFile(Files.createDirectories(path.getParent()), ".", "");
     try {
       Files.write(draft, content.toArray(), StandardOpenOption.SYNC);
-      Files.move(draft, path, StandardCopyOption.ATOMIC_MOVE);
+      return Files.move(draft, path, StandardCopyOption.ATOMIC_MOVE);
     } finally {
       Files.deleteIfExists(draft);
     }

@@ -7,7 +7,9 @@ import static lockledger.checks.Bytes.number;
 
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
+import java.io.FilterInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,6 +23,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import lockledger.AgentException.Code;
 import lockledger.checks.Bytes;
 import lockledger.checks.Reader;
@@ -40,8 +43,9 @@ final class Stream {
    * them. To count calls until their own answers would count those that wait for locks.
    */
   private static final int WINDOW = 512;
-  static final long BRIEF_NS = 5_000_000_000L;
-  static final ScheduledThreadPoolExecutor TIMER = new ScheduledThreadPoolExecutor(1, Stream::daemon);
+  /** For the calls that their callers cannot limit. */
+  static final long BRIEF_MS = 5000;
+  static final ScheduledThreadPoolExecutor TIMER = new ScheduledThreadPoolExecutor(1, Apart::daemon);
 
   static {
     TIMER.setRemoveOnCancelPolicy(true);
@@ -56,6 +60,10 @@ final class Stream {
     final CompletableFuture<Void> ended = new CompletableFuture<>();
     /** When the agent's promise runs out. */
     volatile long until = Long.MIN_VALUE;
+    /** That is not believed until it has been renewed. */
+    volatile boolean stale;
+    /** It has an id, and its job may have acted elsewhere. */
+    volatile boolean actsElsewhere;
 
     Hold(int number) {
       this.number = number;
@@ -85,9 +93,15 @@ final class Stream {
       this.body = body;
       this.hold = hold;
     }
+
+    boolean isSent() {
+      return body == null;
+    }
   }
 
   final String address;
+  /** The worker's, in the handshake. */
+  final Certificate shown;
   /** The agent's key, once it is admitted. */
   volatile Bytes peer;
   /** New calls go to another. */
@@ -99,55 +113,66 @@ final class Stream {
   private final Map<Integer, Call> calls = new HashMap<>();
   /** New calls that wait for room. */
   private final Set<Call> line = new LinkedHashSet<>();
+  /** The Stamp that shows whether a quiet connection still works, and the endings that wait for it. */
+  private Call probe;
+  private final Set<Call> endings = new LinkedHashSet<>();
   private final Map<Integer, Hold> holds = new HashMap<>();
-  private final Thread writer = daemon(this::write);
+  private final Thread writer = Apart.daemon(this::write);
   private final Future<?> ticker;
   private volatile long heard = Clock.now();
-  private int number, quietTicks, room = WINDOW;
+  private final AtomicInteger quietTicks = new AtomicInteger();
+  private int number, room = WINDOW;
   /** The room that the answer of a Stamp will give back, or zero. */
   private int marked;
   private String ending;
 
   /** Takes a TLS socket, and the one under it. */
-  Stream(String address, Socket plain, Socket socket) {
+  Stream(String address, Certificate shown, Socket plain, Socket socket) {
     this.address = address;
+    this.shown = shown;
     this.plain = plain;
     this.socket = socket;
     ticker = TIMER.scheduleWithFixedDelay(this::tick, TICK_MS, TICK_MS, MILLISECONDS);
     writer.start();
-    daemon(this::read).start();
+    Apart.daemon(this::read).start();
   }
 
   /** Makes a call, and waits until a time by System.nanoTime. One that is given up gets no grant. */
   Answer call(int kind, Bytes body, Hold hold, long deadline) throws AgentException {
-    return await(kind, start(kind, body, hold, deadline), deadline);
+    return await(start(kind, body, hold), deadline);
   }
 
   /** Is the first half of call. */
-  CompletableFuture<Answer> start(int kind, Bytes body, Hold hold, long deadline) throws AgentException {
-    if (Wire.writes(kind) && Clock.now() - heard > FRESH_MS) {
-      call(Wire.STAMP, Wire.NO_OPTIONS, hold, deadline);
-    }
-    if (Thread.currentThread().isInterrupted()) {
+  CompletableFuture<Answer> start(int kind, Bytes body, Hold hold) throws AgentException {
+    if (Thread.currentThread().isInterrupted() && !insists(kind, hold)) {
       throw new AgentException(Code.CANCELED, "the thread is interrupted");
     }
     return submit(kind, body, hold);
   }
 
   /** Is the second. */
-  Answer await(int kind, CompletableFuture<Answer> answer, long deadline) throws AgentException {
+  Answer await(CompletableFuture<Answer> answer, long deadline) throws AgentException {
     try {
-      return answer.get(deadline - System.nanoTime(), NANOSECONDS);
+      try {
+        return answer.get(deadline - System.nanoTime(), NANOSECONDS);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        if (answer instanceof Call call && insists(call.kind, call.hold)) {
+          return Apart.resultOf(call, BRIEF_MS);
+        }
+        throw giveUp(answer, Code.CANCELED, "the thread was interrupted");
+      }
     } catch (ExecutionException e) {
       throw (AgentException) e.getCause();
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      abandon(answer);
-      throw new AgentException(Wire.writes(kind) ? Code.UNKNOWN : Code.CANCELED, "the thread was interrupted");
     } catch (TimeoutException e) {
-      abandon(answer);
-      throw new AgentException(Wire.writes(kind) ? Code.UNKNOWN : Code.UNAVAILABLE, "no reply from the agent in time");
+      throw giveUp(answer, Code.UNAVAILABLE, "no reply from the agent in time");
     }
+  }
+
+  /** Whether a call is sent even if its caller gives up: a release, or an ending that keeps an id from reuse. */
+  private static boolean insists(int kind, Hold hold) {
+    return kind == Wire.RELEASE || kind == Wire.MARK_DONE || kind == Wire.MARK_FAILED
+        || kind == Wire.COMMIT && hold.actsElsewhere;
   }
 
   /** Starts a call. It takes the grant that the call is about, or null. */
@@ -158,12 +183,17 @@ final class Stream {
     if (hold != null && holds.get(hold.number) != hold) {
       return CompletableFuture.failedFuture(new AgentException(Code.NOT_FOUND, "the grant has ended"));
     }
-    do {
-      number = number % Integer.MAX_VALUE + 1;
-    } while (calls.containsKey(number) || holds.containsKey(number));
-    var call = new Call(kind, number, body, hold);
-    calls.put(number, call);
-    if (hold != null || kind == Wire.HELLO || kind == Wire.STAMP || kind == Wire.HAND_OVER) {
+    if (Wire.writes(kind) && probe == null && Clock.now() - heard > FRESH_MS) {
+      send(probe = newCall(Wire.STAMP, Wire.NO_OPTIONS, null));
+    }
+    Call call = newCall(kind, body, hold);
+    if (kind == Wire.RELEASE) {
+      forget(hold); // its holder is told before the locks can pass on
+      sendEndingOf(hold);
+      send(call);
+    } else if (hold != null && Wire.writes(kind) && probe != null) {
+      endings.add(call);
+    } else if (hold != null || kind == Wire.HELLO || kind == Wire.STAMP || kind == Wire.HAND_OVER) {
       send(call);
     } else {
       line.add(call);
@@ -172,8 +202,33 @@ final class Stream {
     return call;
   }
 
+  private Call newCall(int kind, Bytes body, Hold hold) {
+    do {
+      number = number % Integer.MAX_VALUE + 1;
+    } while (calls.containsKey(number) || holds.containsKey(number));
+    var call = new Call(kind, number, body, hold);
+    calls.put(number, call);
+    return call;
+  }
+
+  /** Sends a grant's ending that waits for the probe. */
+  private void sendEndingOf(Hold hold) {
+    for (Call call : List.copyOf(endings)) {
+      if (call.hold == hold && endings.remove(call)) {
+        send(call);
+      }
+    }
+  }
+
+  private void resume() {
+    probe = null;
+    endings.forEach(this::send);
+    endings.clear();
+    fillWindow();
+  }
+
   private synchronized void fillWindow() {
-    for (var waiting = line.iterator(); room > 0 && waiting.hasNext(); room--) {
+    for (var waiting = line.iterator(); probe == null && room > 0 && waiting.hasNext(); room--) {
       send(waiting.next());
       waiting.remove();
     }
@@ -194,21 +249,31 @@ final class Stream {
     return submit(Wire.RELEASE, hold.reference(), hold);
   }
 
-  private synchronized void abandon(CompletableFuture<Answer> answer) {
-    answer.thenAccept(late -> {
+  /**
+   * Gives a call up and picks its error in one step, so that a call which is said to be unsent stays so. A grant that
+   * it has had, or still gets, is released.
+   */
+  private synchronized AgentException giveUp(CompletableFuture<Answer> answer, Code code, String why) {
+    if (!(answer instanceof Call call)) { // it was never started
+      return new AgentException(code, why);
+    }
+    call.thenAccept(late -> {
       if (late.hold != null) {
         release(late.hold);
       }
     });
-    if (answer instanceof Call call && call.hold == null && calls.get(call.number) == call) {
+    if (calls.get(call.number) == call) {
       withdraw(call);
     }
+    return new AgentException(Wire.writes(call.kind) && call.isSent() ? Code.UNKNOWN : code, why);
   }
 
   private void withdraw(Call call) {
-    if (line.remove(call)) {
+    if (insists(call.kind, call.hold)) {
+      sendEndingOf(call.hold);
+    } else if (line.remove(call) || endings.remove(call)) {
       calls.remove(call.number);
-    } else {
+    } else if (call.hold == null) {
       send(Wire.CANCEL, call.number, Bytes.EMPTY);
     }
   }
@@ -237,7 +302,7 @@ final class Stream {
 
   private void read() {
     try {
-      var in = new DataInputStream(new BufferedInputStream(socket.getInputStream(), 1 << 16));
+      var in = new DataInputStream(new BufferedInputStream(new Arrivals(socket.getInputStream()), 1 << 16));
       while (true) {
         int length = in.readInt() - 5, kind = in.readUnsignedByte(), own = in.readInt();
         byte[] body = in.readNBytes(Math.max(length, 0));
@@ -253,6 +318,21 @@ final class Stream {
     }
   }
 
+  /** Counts any bytes as a sign of life, since a long answer may take many seconds to arrive. */
+  private final class Arrivals extends FilterInputStream {
+    Arrivals(InputStream in) {
+      super(in);
+    }
+
+    @Override
+    public int read(byte[] into, int offset, int length) throws IOException {
+      int count = in.read(into, offset, length);
+      heard = Clock.now();
+      quietTicks.set(0);
+      return count;
+    }
+  }
+
   private void receive(int kind, int own, Bytes body) {
     Call call = note(kind, own, body);
     // Outside the monitor, since the thread that this wakes may take the reader's core.
@@ -263,30 +343,49 @@ final class Stream {
 
   /** Returns the call that a message answers, or null. */
   private synchronized Call note(int kind, int own, Bytes body) {
-    heard = Clock.now();
-    quietTicks = 0;
     boolean failed = kind == Wire.FAILED;
     Call call = failed || kind == Wire.DONE ? calls.get(own) : null;
     if (call != null) {
-      Hold hold = call.kind == Wire.ACQUIRE && !failed ? new Hold(own) : call.hold;
-      if (hold != null && (call.kind == Wire.ACQUIRE || call.kind == Wire.RENEW)) {
-        hold.until = failed ? hold.until : Math.max(hold.until, call.sent + new Reader(body).number(4));
-      } else if (hold != null && call.kind != Wire.STAMP && (!failed || call.kind == Wire.RELEASE)) {
-        forget(hold);
-      }
-      if (hold != call.hold) {
-        holds.put(own, call.granted = hold);
+      Refusal.must(call.isSent(), "call", "it answers a call that has not been sent");
+      if (!failed) {
+        noteDone(call, body);
       }
       calls.remove(own);
+      if (call == probe) {
+        resume();
+      }
     } else if (failed) {
       AgentException refusal = Wire.failure(body).error();
       end(refusal.getMessage(), refusal.code() == Code.PERMISSION_DENIED ? Code.PERMISSION_DENIED : null);
     } else if (kind == Wire.LOST && holds.containsKey(own)) {
       forget(holds.get(own));
+      for (Call waiting : List.copyOf(endings)) {
+        if (waiting.hold.number == own && endings.remove(waiting)) {
+          calls.remove(waiting.number);
+          waiting.completeExceptionally(new AgentException(Code.NOT_FOUND, "the grant has ended"));
+        }
+      }
     } else if (kind == Wire.STOPPING) {
       retired = true;
     }
     return call;
+  }
+
+  private void noteDone(Call call, Bytes body) {
+    if (call.kind == Wire.ACQUIRE) {
+      long validMs = new Reader(body).number(4);
+      var hold = new Hold(call.number);
+      hold.until = call.sent + validMs;
+      // The promise includes the wait, by the agent's clock. Over a long one, the clocks drift past its margin.
+      hold.stale = Clock.now() - call.sent > validMs / 3;
+      holds.put(call.number, call.granted = hold);
+    } else if (call.kind == Wire.RENEW) {
+      long until = call.sent + new Reader(body).number(4);
+      call.hold.until = call.hold.stale ? until : Math.max(call.hold.until, until);
+      call.hold.stale = false;
+    } else if (call.hold != null) {
+      forget(call.hold);
+    }
   }
 
   private void forget(Hold hold) {
@@ -295,10 +394,10 @@ final class Stream {
   }
 
   private synchronized void tick() {
-    quietTicks = calls.isEmpty() ? 0 : quietTicks + 1;
-    if (quietTicks == 2) {
+    int quiet = quietTicks.updateAndGet(ticks -> calls.isEmpty() ? 0 : ticks + 1);
+    if (quiet == 2) {
       submit(Wire.STAMP, Wire.NO_OPTIONS, null);
-    } else if (quietTicks >= SILENT_TICKS) {
+    } else if (quiet >= SILENT_TICKS) {
       leave();
     } else if (retired && calls.isEmpty() && holds.isEmpty()) {
       end("the stream is closed", null);
@@ -318,15 +417,16 @@ final class Stream {
     }
   }
 
-  /** Releases each grant, and closes the stream once the agent has confirmed that, or after a few seconds. */
+  /** Releases each grant, and closes the stream once the agent has answered each ending, or after a few seconds. */
   void close() {
-    CompletableFuture<?>[] releases;
+    CompletableFuture<?>[] aboutGrants;
     synchronized (this) {
       retired = true;
-      releases = List.copyOf(holds.values()).stream().map(this::release).toArray(CompletableFuture<?>[]::new);
+      List.copyOf(holds.values()).forEach(this::release);
+      aboutGrants = calls.values().stream().filter(call -> call.hold != null).toArray(CompletableFuture<?>[]::new);
     }
-    var confirmed = CompletableFuture.allOf(releases).exceptionally(ended -> null);
-    confirmed.completeOnTimeout(null, BRIEF_NS, NANOSECONDS).join();
+    var confirmed = CompletableFuture.allOf(aboutGrants).exceptionally(ended -> null);
+    confirmed.completeOnTimeout(null, BRIEF_MS, MILLISECONDS).join();
     end("the client is closed", null);
   }
 
@@ -347,6 +447,7 @@ final class Stream {
     }
     calls.clear();
     line.clear();
+    endings.clear();
     List.copyOf(holds.values()).forEach(this::forget);
     ticker.cancel(false);
     writer.interrupt();
@@ -362,13 +463,7 @@ final class Stream {
   }
 
   private AgentException unanswered(Call call, String why) {
-    boolean mayHaveWritten = Wire.writes(call.kind) && call.body == null;
+    boolean mayHaveWritten = Wire.writes(call.kind) && call.isSent();
     return AgentException.unanswered(mayHaveWritten, "no reply from the agent at " + address + ": " + why);
-  }
-
-  static Thread daemon(Runnable work) {
-    var thread = new Thread(work, "lockledger");
-    thread.setDaemon(true);
-    return thread;
   }
 }

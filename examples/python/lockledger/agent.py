@@ -116,7 +116,7 @@ class Agent(Calls[Grant]):
         """Applies jobs in order, so that each may depend on those before it, and returns an outcome for each.
 
         A job runs once the one before it is done, refused by a condition, failed or called off. Any other error raises
-        BatchStopped: repeat the whole batch then. If a job has no id or a wrong field, none runs.
+        BatchStopped: repeat the whole batch then. If any job is invalid or has no id, none runs.
         """
         return finish(self._batch(jobs, retry_for, timeout))
 

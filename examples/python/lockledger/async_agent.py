@@ -21,6 +21,7 @@ class AsyncAgent(Calls[AsyncGrant]):
     """Has the calls of Agent, to be awaited. Thousands can be under way at once.
 
     Its grants are renewed by the program's event loop. Cancelling a task gives its call up, and a write may be saved.
+    The ending of a grant from `acquire` that holds an id is sent all the same.
     """
 
     def call(self, method: str, body: object, timeout: float | None = None) -> Later[Any]:

@@ -12,6 +12,7 @@ from .attempts import Attempts
 from .batch import Job, Outcome, run_batch, values_in
 from .books import Booked, booked_of
 from .changes import Commit, Write, commits_in, value_of, write_of
+from .checks.form import form_of
 from .clock import Deadline, Instant
 from .errors import AgentError, is_about_another_id, is_interruption
 from .grant import Held
@@ -24,6 +25,9 @@ from .wire import Request
 T = TypeVar("T")
 G = TypeVar("G", bound=Held)
 Later = Coroutine[Any, Any, T]
+
+# A watch waits so long for each answer of an agent on the network, and makes so many peeks before it gives up.
+_WATCH_WAIT, _WATCH_PEEKS = 5, 6
 
 
 class Calls(abc.ABC, Generic[G]):
@@ -102,14 +106,29 @@ class Calls(abc.ABC, Generic[G]):
         request = {"name": name, "text": True} | ({"after": str(last.version)} if last else {})
         while self._route.wants_proofs:  # so the agent only says when to look
             if last:
-                await self._call("WatchRecord", request, None)
-            record = (await self._call("Get", {"names": [name], "text": True, "peek": True}, None))["records"][name]
+                await self._call_for_watch("WatchRecord", request)
+            record = await self._peek_for_watch(name)
             version = int(record["version"]) if int(record["version"]) < 2**62 else 0
             if not last or version != last.version:
                 return Write(name, last.new if last else None, value_of(record), version)
         while "write" not in (reply := await self._call("WatchRecord", request, None)):
             pass
         return write_of(reply["write"])._replace(old=last.new if last else None)
+
+    async def _call_for_watch(self, method: str, body: object) -> Any:
+        """Returns None if the agent withholds its answer."""
+        try:
+            return await self._call(method, body, _WATCH_WAIT)
+        except AgentError as error:
+            if is_interruption(error) or not error._timed_out:
+                raise
+
+    async def _peek_for_watch(self, name: str) -> Any:
+        """Asks more than once, since the worker leaves an agent at which calls go on failing."""
+        for _ in range(_WATCH_PEEKS):
+            if reply := await self._call_for_watch("Get", {"names": [name], "text": True, "peek": True}):
+                return reply["records"][name]
+        raise AgentError("unavailable", f"no agent has answered a peek for {_WATCH_WAIT * _WATCH_PEEKS} s")
 
     async def _lines_after(
         self, name: str, start: Issued | None, end: Issued | None, after: str, timeout: float | None
@@ -149,8 +168,10 @@ class Calls(abc.ABC, Generic[G]):
 
     def _batch(self, jobs: list[Job], retry_for: float, timeout: float | None) -> Later[list[Outcome]]:
         bodies, deadline = [dict(job, text=True) for job in copy_of(list(jobs))], Deadline(timeout)
-        if any("once" not in self._request("Apply", body).fields for body in bodies):
-            raise AgentError("invalid_argument", "each job of a batch needs a once id")
+        for body in bodies:
+            if "once" not in (request := self._request("Apply", body)).fields:
+                raise AgentError("invalid_argument", "each job of a batch needs a once id")
+            form_of(request)  # which refuses all that the cluster would
 
         def in_line(places: range) -> Awaitable[list[Outcome]]:
             return self._send_line([self._request("Apply", bodies[at]) for at in places], deadline.left())
@@ -222,6 +243,7 @@ def _route_of_profile(agents: Sequence[str] | None, profile: str | os.PathLike[s
     if not directory:
         raise ValueError("give the agent's address or a profile, or set LOCKLEDGER_PROFILE")
     listed = os.environ.get("LOCKLEDGER_AGENTS", "") if agents is None else agents
+    listed = listed.replace(",", " ").split() if isinstance(listed, str) else listed
     if not listed and agents is None:
         return Route(os.path.join(directory, "agent.sock"), "")
     try:
@@ -231,7 +253,7 @@ def _route_of_profile(agents: Sequence[str] | None, profile: str | os.PathLike[s
             "an agent on the network must be checked, which needs the package cryptography: install lockledger[verify]"
         )
         raise ImportError(why) from error
-    return Network.of(tuple(listed.split(",") if isinstance(listed, str) else listed), os.path.abspath(directory))
+    return Network.of(tuple(listed), os.path.abspath(directory))
 
 
 def _refusal_of(result: object, grant: Held) -> Exception | None:

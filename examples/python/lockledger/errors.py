@@ -15,6 +15,7 @@ class AgentError(Exception):
         self._from_handler = False
         self._from_grant: object = None
         self._proved = False  # the witnesses have certified it
+        self._timed_out = False  # the caller's own timeout has ended the call
         self._may_hold = True  # the call may have left a grant, which its agent keeps for a while
 
     @property

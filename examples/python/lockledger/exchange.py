@@ -4,6 +4,7 @@ import struct
 from typing import Any
 
 from . import wire
+from .errors import AgentError
 from .stream import Call, Elsewhere, Stream
 
 
@@ -21,4 +22,8 @@ class Exchange:
             error, _ = wire.failure(body)
         except (ValueError, IndexError, struct.error) as damage:
             raise call.unanswered(f"its answer cannot be read: {damage}") from damage
-        raise Elsewhere(error) if error.reason == "stopping" and error.code != "unknown" and not call.hold else error
+        raise self.failure(error, call)
+
+    def failure(self, said: AgentError, call: Call) -> Exception:
+        """Returns the error for what the agent has said."""
+        return Elsewhere(said) if said.reason == "stopping" and said.code != "unknown" and not call.hold else said

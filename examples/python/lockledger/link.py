@@ -56,10 +56,14 @@ async def make_call(route: Route, request: Request, timeout: float | None) -> An
         stream = hold.stream if hold else link.choice.stream()
         call = stream.submit(request, hold, exchange.nonce)
         assert call.answer
-        timer = None if timeout is None else call.answer.get_loop().call_later(began + timeout - now(), _expire, call)
+        loop = call.answer.get_loop()
+        timer = None if timeout is None else loop.call_later(began + timeout - now(), stream.expire, call)
         try:
             kind, body = await call.answer
-            reply = _with_grant(call, await exchange.outcome(stream, call, kind, body), body, began)
+            reply = await exchange.outcome(stream, call, kind, body)
+            if request.kind == wire.ACQUIRE and call.hold and call.hold.stale:
+                await _renew_before_use(route, call.hold, None if timeout is None else began + timeout - now())
+            reply = _with_grant(call, reply, body, began)
             break
         except Elsewhere as elsewhere:
             sent_before = elsewhere.error._may_hold = sent_before or bool(call.sent)
@@ -95,20 +99,24 @@ async def _read_marks(route: Route, call_off: Request, deadline: float | None) -
     await refuse_if_started(call_off.fields["once"], ask)
 
 
+async def _renew_before_use(route: Route, hold: Hold, timeout: float | None) -> None:
+    try:
+        await make_call(route, Request("Renew", {"grant": hold.name.decode()}), timeout)
+    except AgentError as error:
+        hold.stream.discard(hold)
+        lost = AgentError("unavailable", f"the grant could not be renewed after its wait: {error}")
+        raise lost if error._timed_out else Elsewhere(lost) from None
+
+
 def _with_grant(call: Call, reply: Any, body: bytes, began: float) -> Any:
+    """Adds the agent's promise, which the caller counts from before the call was sent."""
     if call.request.kind == wire.ACQUIRE and call.hold:
-        reply = Granted(reply, grant=call.hold.name.decode())
+        valid_ms = int(1000 * max(call.hold.until - began, 0))
+        reply = Granted(reply, grant=call.hold.name.decode(), validMs=str(valid_ms))
         reply.hold = call.hold
-    elif call.request.kind != wire.RENEW:
-        return reply
-    # The caller counts the agent's promise from before the call was sent.
-    reply["validMs"] = str(wire.U32.unpack_from(body)[0] + int(1000 * (call.sent - began)))
+    elif call.request.kind == wire.RENEW:
+        reply["validMs"] = str(wire.U32.unpack_from(body)[0] + int(1000 * (call.sent - began)))
     return reply
-
-
-def _expire(call: Call) -> None:
-    if call.answer and not call.answer.done():
-        call.answer.set_exception(call.unanswered("the time is up"))
 
 
 async def _watch(hold: Hold, timeout: float | None) -> Any:

@@ -27,6 +27,7 @@ from .checks.trust import Behind
 from .errors import AgentError
 from .exchange import Exchange
 from .fields import EXCLUSIVE, invalid
+from .hearsay import hearsay
 from .past import check_reply
 from .profile import Credential, Profile
 from .route import Address, Route, dial
@@ -62,8 +63,6 @@ _VERDICTS = {
     plan.NOT_A_NUMBER: "is not a decimal 64-bit integer",
     plan.OVERFLOW: "would overflow 64 bits",
 }
-# A worker acts on these, so they count only with a proof.
-_NEED_PROOF = "busy", "condition", "id-reused", "called-off", "job-failed", "too-old", "too-early"
 _log = logging.getLogger("lockledger")
 
 
@@ -74,7 +73,8 @@ class Network(Route):
     known_rules = KNOWN_RULES
 
     def __init__(self, agents: tuple[str, ...], profile: str) -> None:
-        self.addresses, self.token, self.key = [_address(agent) for agent in agents or ("",)], "", (agents, profile)
+        listed = [agent for agent in agents if agent.strip()] or [""]
+        self.addresses, self.token, self.key = list(dict.fromkeys(map(_address, listed))), "", (agents, profile)
         self.profile = Profile(Path(profile))
 
     @staticmethod
@@ -84,7 +84,7 @@ class Network(Route):
         return Network(agents, profile)
 
     async def connect(self, address: Address, protocol: asyncio.Protocol) -> None:
-        loop, tls = asyncio.get_running_loop(), self.profile.tls()
+        loop, tls = asyncio.get_running_loop(), await self.profile.tls()
         await loop.create_connection(lambda: protocol, sock=await dial(address), ssl=tls, server_hostname="")
 
     async def admit(self, stream: Stream, transport: asyncio.BaseTransport) -> None:
@@ -97,6 +97,9 @@ class Network(Route):
             raise ValueError("its certificate is not from this cluster's owner") from error
         stream.peer = agent.key
 
+    def refusal(self, said: AgentError) -> AgentError:
+        return AgentError("permission_denied" if said.code == "permission_denied" else "unavailable", said.message)
+
     def identity(self) -> object:
         return self.profile.certificate_age()
 
@@ -108,7 +111,7 @@ class Network(Route):
         if request.kind == wire.OTHER:
             raise AgentError("unimplemented", f"{request.method} has no proof, so it needs an agent on this machine")
         if request.kind in (wire.RELEASE, wire.RENEW, wire.STAMP):
-            return super().exchange(request, hold)
+            return _Doubting()
         return _Proving(self, request, hold)
 
     async def checked(self, stream: Stream, check: Callable[[], T]) -> T:
@@ -134,12 +137,19 @@ class Network(Route):
         if kind != wire.DONE:
             raise Refusal("file", "it cites a later cluster file, and shows no hand-over")
         try:
-            self.profile.follow(shard, body)
+            await self.profile.follow(shard, body)
         except Behind as behind:
             await self.follow(stream, behind.shard)
 
 
-class _Hinting(Exchange):
+class _Doubting(Exchange):
+    """One try of a call whose failure never has a proof."""
+
+    def failure(self, said: AgentError, call: Call) -> Exception:
+        return hearsay(said, call)
+
+
+class _Hinting(_Doubting):
     """A wait for a new value, of which only the end is believed."""
 
     async def outcome(self, stream: Stream, call: Call, kind: int, body: bytes) -> Any:
@@ -147,7 +157,7 @@ class _Hinting(Exchange):
         return {}
 
 
-class _Recalling(Exchange):
+class _Recalling(_Doubting):
     """One try of a question about the past."""
 
     def __init__(self, network: Network) -> None:
@@ -197,20 +207,19 @@ class _Proving(Exchange):
             answer = await self._network.checked(stream, lambda: self._check(proof))
         except (Refusal, ValueError, IndexError, struct.error) as refusal:
             unjudged = isinstance(refusal, Refusal) and refusal.failure in ("file", "later")
-            raise self._leave(stream, call, str(refusal), None if unjudged else body) from refusal
+            raise await self._leave(stream, call, str(refusal), None if unjudged else body) from refusal
         except Elsewhere as elsewhere:
-            raise self._leave(stream, call, elsewhere.error.message, None) from None
+            raise await self._leave(stream, call, elsewhere.error.message, None) from None
         self.served = answer != plan.UNPROVED and answer not in _DENIALS and not (said and answer == plan.DONE)
         if said and (answer == plan.UNPROVED or answer == plan.DONE and not request.writes):
-            raise _hearsay(said, request)
+            raise hearsay(said, call)
         if answer == plan.UNPROVED:
             # It may have no proof from a shard that is down.
             lie = None if request.writes and checked.spans_shards() else body
-            raise self._leave(stream, call, "it says that the call is done, and its proof does not show that", lie)
+            why = "it says that the call is done, and its proof does not show that"
+            raise await self._leave(stream, call, why, lie)
         if request.kind == wire.CALL_OFF and answer in (plan.DONE, plan.REFUSED, plan.CALLED_OFF):
-            if said:  # the job is stopped, but the agent has found an earlier run, or could not look
-                raise said if said.reason in ("may-have-run", "too-old") else _hearsay(said, request)
-            return {}
+            return {}  # whatever the agent says of earlier runs, since the worker looks for those itself
         if answer != plan.DONE:
             error = AgentError(*_ERRORS[answer])
             error._proved = True
@@ -229,25 +238,15 @@ class _Proving(Exchange):
             reply["records"] = request.records([left[name] for _, name in request.locks])
         return reply
 
-    def _leave(self, stream: Stream, call: Call, why: str, lie: bytes | None) -> Exception:
+    async def _leave(self, stream: Stream, call: Call, why: str, lie: bytes | None) -> Exception:
         """Sends later calls to another agent, and keeps the evidence of a lie."""
         stream.retired, stream.shunned = True, lie is not None
         why = f"the agent at {stream.address} has given no true answer: {why}"
         if lie is not None:
-            checked = self._checked
-            why += "; " + self._network.profile.report(stream.peer, checked.form.claims[0].name, self.nonce + lie)
+            record = self._checked.form.claims[0].name
+            why += "; " + await self._network.profile.report(stream.peer, record, self.nonce + lie)
             _log.warning("lockledger: %s", why)
         return AgentError("unknown", why) if call.request.writes else Elsewhere(AgentError("unavailable", why))
-
-
-def _hearsay(said: AgentError, request: Request) -> Exception:
-    """Returns the error for a failure that has no proof."""
-    why = f"the agent says, with no proof: {said}"
-    if request.writes:
-        return AgentError("unknown", why)
-    if said.code in ("already_exists", "unknown") or said.reason in _NEED_PROOF:
-        return AgentError("unavailable", why)
-    return Elsewhere(said) if said.reason == "stopping" else said
 
 
 def _writes_of(request: Request, checked: Checked) -> Writes:

@@ -12,6 +12,7 @@ from cryptography import x509
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from . import apart
 from .checks.cluster import Cluster
 from .checks.encoding import Refusal, counted, digest, must, number
 from .checks.signatures import verifies
@@ -20,6 +21,8 @@ from .checks.trust import Trust
 # A gateway's key is the provider's, which must not be able to pose as an agent.
 _ROLES = {"reader": 1, "worker": 2, "operator": 3}
 _BAD_AGENT, _MAX_RECEIVED = 37, 64 << 10
+# How long a dial waits for the certificate to be read again, and a call for a file to be saved. A volume can hang.
+_READ_WITHIN, _SAVE_WITHIN = 0.5, 5
 _log = logging.getLogger("lockledger")
 
 
@@ -62,7 +65,7 @@ class Profile:
             with contextlib.suppress(OSError, Refusal):  # an agent then gives it again
                 while True:
                     self.trust.follow(shard, self._hand_over_path(shard).read_bytes())
-        self.tls()
+        self._age, self._tls = self._age_on_disk(), self._read_tls()
 
     def _trusted_files(self) -> list[Cluster]:
         """Also reads what a Go program has learned in this profile."""
@@ -82,12 +85,12 @@ class Profile:
         """Returns the latest file that any shard has."""
         return max(self.trust.files, key=lambda file: file.set)
 
-    def follow(self, shard: int, hand_over: bytes) -> None:
+    async def follow(self, shard: int, hand_over: bytes) -> None:
         """Checks a hand-over, and saves it for the next start."""
         path = self._hand_over_path(shard)
         self.trust.follow(shard, hand_over)
         try:
-            _save(path, hand_over)
+            await apart.result_of(apart.start(path, lambda: _save(path, hand_over)), _SAVE_WITHIN)
         except OSError as error:
             _log.warning("lockledger: could not save the new cluster file: %s", error)
 
@@ -96,37 +99,54 @@ class Profile:
         return self._dir / "hand-overs" / f"shard-{shard}-after-{self.trust.files[shard].set}"
 
     def certificate_age(self) -> int:
-        """Returns a number that changes when the certificate is renewed."""
-        try:
-            return (self._dir / "cert.pem").stat().st_mtime_ns
-        except OSError:
-            return 0
+        """Returns a number that changes when the certificate is renewed. A later call sees what this one looks up."""
+        apart.start(self, self._refresh)
+        return self._age
 
-    def tls(self) -> ssl.SSLContext:
-        """Returns the settings for a dial. Credential takes the place of the check of host names."""
+    async def tls(self) -> ssl.SSLContext:
+        """Returns the settings for a dial, with the latest certificate that could be read."""
+        with contextlib.suppress(TimeoutError):
+            await apart.result_of(apart.start(self, self._refresh), _READ_WITHIN)
+        return self._tls
+
+    def _refresh(self) -> None:
+        with contextlib.suppress(OSError):  # it may be half renewed
+            if (age := self._age_on_disk()) != self._age:
+                self._tls, self._age = self._read_tls(), age
+
+    def _age_on_disk(self) -> int:
+        return (self._dir / "cert.pem").stat().st_mtime_ns
+
+    def _read_tls(self) -> ssl.SSLContext:
+        """Credential takes the place of the check of host names."""
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
         context.minimum_version = ssl.TLSVersion.TLSv1_3
         context.load_cert_chain(self._dir / "cert.pem", self._dir / "key.pem")
         return context
 
-    def report(self, agent: bytes, record: bytes, received: bytes) -> str:
+    async def report(self, agent: bytes, record: bytes, received: bytes) -> str:
         """Saves a signed report of an agent's first lie, for `lockledger verify`. Returns where, or why it cannot."""
-        path, cluster = self._dir / "evidence" / f"report-bad-agent-{agent[:8].hex()}.bin", self.newest()
+        path = self._dir / "evidence" / f"report-bad-agent-{agent[:8].hex()}.bin"
         try:
-            own = Credential(x509.load_pem_x509_certificate((self._dir / "cert.pem").read_bytes()))
-            key = serialization.load_pem_private_key((self._dir / "key.pem").read_bytes(), None)
-            assert isinstance(key, Ed25519PrivateKey)
-            accusation = number(1, _BAD_AGENT) + number(2, cluster.shard_of(record)) + number(8, cluster.set << 32 | 1)
-            particulars = bytes(1 + 40 + 8) + counted(record) + bytes(8)
-            report = accusation + agent + own.key + own.role + own.enrolment + particulars
-            report += counted(received[:_MAX_RECEIVED])
-            signature = key.sign(digest(2, b"report", cluster.id, report))
-            if not path.exists():
-                _save(path, b"lockledger/2/evidence\n" + cluster.id + b"\6" + report + signature)
+            saving = apart.start(path, lambda: self._save_report(path, agent, record, received))
+            await apart.result_of(saving, _SAVE_WITHIN)
         except (OSError, ValueError) as error:
             return f"the evidence could not be saved: {error}"
         return f"the evidence is in {path}"
+
+    def _save_report(self, path: Path, agent: bytes, record: bytes, received: bytes) -> None:
+        if path.exists():
+            return
+        cluster, own = self.newest(), Credential(x509.load_pem_x509_certificate((self._dir / "cert.pem").read_bytes()))
+        key = serialization.load_pem_private_key((self._dir / "key.pem").read_bytes(), None)
+        assert isinstance(key, Ed25519PrivateKey)
+        accusation = number(1, _BAD_AGENT) + number(2, cluster.shard_of(record)) + number(8, cluster.set << 32 | 1)
+        particulars = bytes(1 + 40 + 8) + counted(record) + bytes(8)
+        report = accusation + agent + own.key + own.role + own.enrolment + particulars
+        report += counted(received[:_MAX_RECEIVED])
+        signature = key.sign(digest(2, b"report", cluster.id, report))
+        _save(path, b"lockledger/2/evidence\n" + cluster.id + b"\6" + report + signature)
 
 
 def _save(path: Path, content: bytes) -> None:

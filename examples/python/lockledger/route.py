@@ -6,7 +6,8 @@ import re
 import socket
 from typing import Any
 
-from . import forks
+from . import apart, forks
+from .errors import AgentError
 from .exchange import Exchange
 from .stream import Hold, Stream
 from .wire import Request
@@ -39,6 +40,10 @@ class Route:
     async def admit(self, stream: Stream, transport: asyncio.BaseTransport) -> None:
         """Raises ValueError unless an agent has answered there."""
 
+    def refusal(self, said: AgentError) -> AgentError:
+        """Returns the error of the calls that waited for a Hello which has failed."""
+        return said
+
     def identity(self) -> object:
         """Returns a value that changes when the worker must show another certificate."""
         return None
@@ -53,9 +58,11 @@ async def dial(address: Address) -> socket.socket:
     if isinstance(address, str):
         return await _dial_one(socket.AF_UNIX, address)
     try:
-        *others, last = await asyncio.get_running_loop().getaddrinfo(*address, type=socket.SOCK_STREAM)
-    except RuntimeError:  # a program that is exiting has no thread pool
-        *others, last = socket.getaddrinfo(*address, type=socket.SOCK_STREAM)
+        *others, last = socket.getaddrinfo(*address, type=socket.SOCK_STREAM, flags=socket.AI_NUMERICHOST)
+    except socket.gaierror:  # it is a name
+        host, port = address
+        look_up = apart.start((host, port), lambda: socket.getaddrinfo(host, port, type=socket.SOCK_STREAM))
+        *others, last = await apart.result_of(look_up, None)
     for family, *_, found in others:
         try:
             return await _dial_one(family, found)

@@ -42,10 +42,12 @@ class Elsewhere(Exception):
 class Hold:
     """An open grant. Any thread may read it, set `kept`, add a waker, and call `lose`."""
 
-    __slots__ = "stream", "number", "name", "until", "due", "kept", "known", "lost", "wakers", "checks"
+    __slots__ = "stream number name asked stale until due kept known lost wakers checks".split()
 
-    def __init__(self, stream: Stream, number: int) -> None:
+    def __init__(self, stream: Stream, number: int, asked: Request) -> None:
         self.stream, self.number, self.name = stream, number, b"%b-%d" % (stream.name, number)
+        self.asked = asked  # its Acquire
+        self.stale = False  # its promise is not believed until it has been renewed
         self.until = 0.0  # when the agent's promise runs out
         self.due = 0.0  # when to renew it
         self.kept = False  # somebody wants it renewed
@@ -74,6 +76,16 @@ class Call:
         self.request, self.number, self.body, self.hold = request, number, body, hold
         self.answer: asyncio.Future[tuple[int, bytes]] | None = answer  # None if nobody waits
         self.sent = 0.0
+
+    def insists(self) -> bool:
+        """Reports whether it is sent even if its caller gives up: a release, or an ending that keeps an id from reuse.
+
+        A job of `update` may be repeated, so its commit is not among them.
+        """
+        kind, asked = self.request.kind, self.hold.asked.fields if self.hold else {}
+        if kind == wire.COMMIT:
+            return "once" in asked and not asked.get("repeatable")
+        return kind in wire.ENDS_GRANT
 
     def unanswered(self, why: str) -> AgentError:
         """Returns its error if no answer comes."""
@@ -149,13 +161,15 @@ class Stream(asyncio.Protocol):
         body = request.encode(nonce, hold.number if hold else 0)
         call = Call(request, self._next_number(), body, hold, self._loop.create_future() if awaited else None)
         self._calls[call.number] = call
+        if hold and request.kind == wire.RELEASE:  # its holder is told before the locks can pass on
+            hold.lost = False
+            self._forget(hold)
         if self._ended:
             self._calls.clear()
             self._fail(call, "the stream is closed")
             return call
-        if request.kind == wire.HAND_OVER and self._transport:  # the agent may be admitted only after it
-            call.sent = now()
-            self._transport.write(wire.message(request.kind, call.number, body))
+        if request.kind == wire.HAND_OVER:  # the agent may be admitted only after it
+            self._send_at_once(call)
             return call
         if not self._flush_is_due:
             self._flush_is_due = True
@@ -163,14 +177,29 @@ class Stream(asyncio.Protocol):
         (self._outbox if hold else self._line).append(call)
         return call
 
+    def _send_at_once(self, call: Call) -> None:
+        if self._transport and not call.sent:
+            call.sent = now()
+            self._transport.write(wire.message(call.request.kind, call.number, call.body))
+
+    def expire(self, call: Call) -> None:
+        """Gives a call up and picks its error in one step, so that a call which is said to be unsent stays so."""
+        if (answer := call.answer) and not answer.done():
+            self.abandon(call)
+            error = call.unanswered("the time is up")
+            error._timed_out = True
+            answer.set_exception(error)
+
     def abandon(self, call: Call) -> None:
         """Gives a call up. A grant that it has had, or still gets, is released."""
         call.answer = None
         if self._calls.get(call.number) is not call:
             if call.request.kind == wire.ACQUIRE and call.hold:
                 self.discard(call.hold)
-        elif call.request.kind == wire.RELEASE:
-            pass  # it is still worth sending
+        elif call.insists():
+            for queued in self._outbox:  # in their order, and at once, since the program may be about to end
+                if queued.hold is call.hold and queued.number in self._calls:
+                    self._send_at_once(queued)
         elif not call.sent:
             del self._calls[call.number]
         elif self._transport and not call.hold:
@@ -194,7 +223,7 @@ class Stream(asyncio.Protocol):
         while self._line and self._room:
             self._outbox.append(call := self._line.popleft())
             self._room -= call.number in self._calls
-        calls, at = [call for call in self._outbox if call.number in self._calls], now()
+        calls, at = [call for call in self._outbox if call.number in self._calls and not call.sent], now()
         if not probed and at - self._heard > _FRESH and any(call.request.writes for call in calls):
             return self._send_probe()
         self._outbox = []
@@ -212,7 +241,9 @@ class Stream(asyncio.Protocol):
             self._transport.write(wire.message(wire.STAMP, self._probe, _STAMP.encode()))
 
     def data_received(self, data: bytes) -> None:
-        self._heard, self._quiet_ticks = now(), 0
+        self._heard = now()
+        if self.admitted:  # a stranger could hold the calls for ever with a byte now and then
+            self._quiet_ticks = 0
         inbox, at = self._inbox, 0
         inbox += data
         try:
@@ -235,30 +266,38 @@ class Stream(asyncio.Protocol):
         if kind == wire.DONE or kind == wire.FAILED:
             if call := self._calls.get(number):
                 self._answer(call, kind, body)
-            elif number == self._probe != _HELLO_NUMBER:
+            elif number == self._probe > _HELLO_NUMBER:
                 self._probe = 0
                 self._flush(probed=True)
             elif number == self._marker != 0:
                 self._marker, self._room = 0, self._room + self._marked
                 self._flush()
-            elif number == _HELLO_NUMBER and kind == wire.DONE:
+            elif number == _HELLO_NUMBER and kind == wire.DONE and not self._greeted.is_set():
+                self._quiet_ticks = 0
                 self._greeted.set()
             elif kind == wire.FAILED:
-                refusal, _ = wire.failure(body)
-                self._end(refusal.message, None if self._greeted.is_set() else refusal)
+                said, _ = wire.failure(body)
+                self._end(said.message, None if self._greeted.is_set() else self._route.refusal(said))
         elif kind == wire.LOST and number in self._holds:
             self._forget(self._holds[number])
         elif kind == wire.STOPPING:
             self.retired = True
 
     def _answer(self, call: Call, kind: int, body: bytes) -> None:
-        asked, hold = call.request.kind, call.hold
+        if not call.sent:
+            raise ValueError("it answers a call that has not been sent")
+        asked, hold, self._quiet_ticks = call.request.kind, call.hold, 0
         if asked == wire.ACQUIRE and kind == wire.DONE:
-            call.hold = hold = Hold(self, call.number)
+            call.hold = hold = Hold(self, call.number, call.request)
             self._trust(hold, call.sent, body)
+            # The promise includes the wait, by the agent's clock. Over a long one, the clocks drift past its margin.
+            hold.stale = self._heard - call.sent > (hold.until - call.sent) / 3
             self._holds[hold.number] = self._holds_by_name[hold.name] = hold
         elif hold and asked == wire.RENEW:
-            if kind == wire.DONE and hold.until:  # otherwise what was promised still stands
+            if kind == wire.DONE and hold.stale:
+                hold.until, hold.stale = 0, False
+                self._trust(hold, call.sent, body)
+            elif kind == wire.DONE and hold.until:  # otherwise what was promised still stands
                 self._trust(hold, call.sent, body)
         elif hold and (
             kind == wire.DONE or wire.failure(body)[0].code not in ("invalid_argument", "resource_exhausted")

@@ -17,7 +17,8 @@ import {
 import { Instant } from "./clock.js";
 import { AgentError, isAboutAnotherID } from "./errors.js";
 import { beginJob, endJob, Grant, isIncomplete } from "./grant.js";
-import { type Granted, Link } from "./link.js";
+import { requireValidJob } from "./limits.js";
+import { type Granted, Link, within } from "./link.js";
 import { type Agents, Network } from "./network.js";
 import { firstNotPlain } from "./plain.js";
 import {
@@ -40,6 +41,9 @@ import { Request } from "./wire.js";
 
 export type { Agents, BatchJob, Booked, ChangesOptions, Commit, Job, Outcome, Read, Written };
 export { type Address, AgentError, BatchStopped, type Change, Grant, type Issued, type JobID, type Locks };
+
+/** A watch waits so long for each answer of an agent on the network, and makes so many peeks before it gives up. */
+const [watchWaitMs, watchPeeks] = [5000, 6];
 
 /** A client of `lockledger agent`. Thousands of its calls can be under way at once. */
 export class Agent {
@@ -121,8 +125,11 @@ export class Agent {
   async *watch(name: string, signal?: AbortSignal): AsyncGenerator<Written> {
     for (let last: Written | undefined; ; ) {
       const after: { after?: string } = last === undefined ? {} : { after: String(last.version) };
-      const told = last || !this.#proof ? await this.call("WatchRecord", { name, ...after, text: true }, signal) : {};
-      const write = this.#proof ? await this.#peeked(name, signal) : told.write;
+      const wait = (limit?: AbortSignal) => this.call("WatchRecord", { name, ...after, text: true }, limit);
+      if (this.#proof && last) {
+        await within(watchWaitMs, signal, wait); // an agent on the network only says when to look
+      }
+      const write = this.#proof ? await this.#peeked(name, signal) : (await wait(signal)).write;
       if (write !== undefined && write.version !== after.after) {
         last = { ...writtenOf(write), old: last?.new };
         yield { ...last };
@@ -130,10 +137,17 @@ export class Agent {
     }
   }
 
-  /** An agent on the network only says when to look. */
+  /** Asks more than once, since the worker leaves an agent at which calls go on failing. */
   async #peeked(name: string, signal: AbortSignal | undefined): Promise<RawWrite> {
-    const row = rowOf((await this.call("Get", { names: [name], text: true, peek: true }, signal)).records, name);
-    return { name, binaryName: "", new: row, version: BigInt(row.version) < 1n << 62n ? row.version : "0" };
+    const peek = (limit: AbortSignal) => this.call("Get", { names: [name], text: true, peek: true }, limit);
+    for (let peeks = 0; peeks < watchPeeks; peeks++) {
+      const reply = await within(watchWaitMs, signal, peek);
+      if (reply) {
+        const row = rowOf(reply.records, name);
+        return { name, binaryName: "", new: row, version: BigInt(row.version) < 1n << 62n ? row.version : "0" };
+      }
+    }
+    throw new AgentError("unavailable", `no agent has answered a peek for ${(watchWaitMs * watchPeeks) / 1000} s`);
   }
 
   /** Yields a record's writes from one time up to another, from the agent's --books. */
@@ -211,13 +225,13 @@ export class Agent {
    * Applies jobs in order, so that each may depend on those before it, and returns an outcome for each.
    *
    * A job runs once the one before it is done, refused by a condition, failed or called off. Any other error throws
-   * BatchStopped: repeat the whole batch then. If a job has no id or a wrong field, none runs.
+   * BatchStopped: repeat the whole batch then. If any job is invalid or has no id, none runs.
    */
   async batch(jobs: BatchJob[], retryForMs = 60_000, signal?: AbortSignal): Promise<Outcome[]> {
     const bodyOf = (job: BatchJob) => ({ ...job, text: true }) as const;
     jobs = copyOf(jobs);
-    if (jobs.some((job) => this.#request("Apply", bodyOf(job)).fields.once === undefined)) {
-      throw new AgentError("invalid_argument", "each job of a batch needs a once id");
+    for (const job of jobs) {
+      requireValidJob(this.#request("Apply", bodyOf(job)).fields);
     }
     return await runBatch(jobs, async (job, turn) => {
       const reply = turn
@@ -350,7 +364,7 @@ function wayOfProfile({ agents, profile = process.env.LOCKLEDGER_PROFILE, ...oth
   if (!profile || Object.keys(others).length > 0) {
     throw new TypeError("give the agent's address, or agents and a profile, or set LOCKLEDGER_PROFILE");
   }
-  const listed = agents ?? (process.env.LOCKLEDGER_AGENTS || undefined)?.split(",");
+  const listed = agents ?? process.env.LOCKLEDGER_AGENTS?.match(/[^,\s]+/g);
   return listed ? new Network(listed, profile) : join(profile, "agent.sock");
 }
 

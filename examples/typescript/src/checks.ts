@@ -47,15 +47,13 @@ export interface Proved {
 export interface Profile {
   readonly knownRules: number;
   readonly trust: { readonly files: unknown };
-  read(name: string): Buffer;
   setIn(shard: number): number;
   begin(asked: Asked, nonce: Buffer): Checked;
   checkStatement(name: Buffer, proofs: Buffer[]): Proved[];
   checkJob(once: Buffer, proof: Buffer): Proved;
   keyOfAgent(certificate: Buffer): Buffer | undefined;
-  certificateAge(): number;
-  follow(shard: number, handOver: Buffer): void;
-  report(agent: Buffer, checked: Checked, nonce: Buffer, answer: Buffer): string;
+  follow(shard: number, handOver: Buffer): Promise<void>;
+  report(agent: Buffer, checked: Checked, nonce: Buffer, answer: Buffer): Promise<string>;
 }
 
 /** A failed check. One that has a `shard` can go on after that shard's next hand-over. */

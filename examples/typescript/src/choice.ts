@@ -45,11 +45,7 @@ export class Choice {
       this.#planReturn();
       const better = this.#shunned.flatMap((until, at) => (at < current.at && until <= recently() ? [at] : []));
       const at = better[Math.floor(Math.random() * better.length)];
-      try {
-        this.#trial = at === undefined ? undefined : this.#dial(at);
-      } catch {
-        // The profile cannot be read just now, and the stream in use does not need it.
-      }
+      this.#trial = at === undefined ? undefined : this.#dial(at);
     }
     return current.stream;
   }

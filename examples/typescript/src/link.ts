@@ -6,7 +6,7 @@ import { AgentError, holdsNothing, maybeOwnLocks } from "./errors.js";
 import { refuseIfStarted } from "./marks.js";
 import type { Route } from "./route.js";
 import { type Call, Elsewhere, type Hold, type Stream } from "./stream.js";
-import { kinds, type Request } from "./wire.js";
+import { kinds, Request } from "./wire.js";
 
 /** The reply of Acquire. */
 export class Granted {
@@ -86,8 +86,12 @@ export class Link {
       const forget = signal && onAbort(signal, () => giveUp(stream, call, signal));
       try {
         const body = await call.answer();
-        const reply = exchange.outcome(stream, call, body);
-        return withGrant(call, reply instanceof Promise ? await reply : reply, body, began);
+        const outcome = exchange.outcome(stream, call, body);
+        const reply = outcome instanceof Promise ? await outcome : outcome;
+        if (request.kind === kinds.Acquire && call.hold?.stale) {
+          await this.#renewBeforeUse(call.hold, signal);
+        }
+        return withGrant(call, reply, body, began);
       } catch (error) {
         if (!(error instanceof Elsewhere)) {
           stream.discard(request.kind === kinds.Acquire ? call.hold : undefined);
@@ -112,21 +116,57 @@ export class Link {
       }
     }
   }
-}
 
-function withGrant({ request, hold, sent }: Call, reply: object, body: Buffer, began: number): object {
-  if (request.kind !== kinds.Acquire && request.kind !== kinds.Renew) {
-    return reply;
+  async #renewBeforeUse(hold: Hold, signal: AbortSignal | undefined): Promise<void> {
+    try {
+      await this.#call(new Request("Renew", { grant: hold.name }), signal);
+    } catch (cause) {
+      hold.stream.discard(hold);
+      const why = `the grant could not be renewed after its wait: ${cause}`;
+      throw new Elsewhere(new AgentError("unavailable", why, { cause }));
+    }
   }
-  // The caller counts the agent's promise from before the call was sent.
-  const validMs = String(body.readUInt32BE() + Math.floor(sent - began));
-  return request.kind === kinds.Acquire && hold ? new Granted(reply, hold, validMs) : { validMs };
 }
 
+/** Adds the agent's promise, which the caller counts from before the call was sent. */
+function withGrant({ request, hold, sent }: Call, reply: object, body: Buffer, began: number): object {
+  if (request.kind === kinds.Acquire && hold) {
+    return new Granted(reply, hold, String(Math.floor(hold.until - began)));
+  }
+  return request.kind === kinds.Renew ? { validMs: String(body.readUInt32BE() + Math.floor(sent - began)) } : reply;
+}
+
+/** Gives a call up and picks its error in one step, so that a call which is said to be unsent stays so. */
 function giveUp(stream: Stream, call: Call, signal: AbortSignal): void {
-  if (call.waiter && stream.awaits(call)) {
-    call.waiter.reject(call.unanswered(signal.reason));
+  const { waiter } = call;
+  if (waiter && stream.awaits(call)) {
     stream.abandon(call);
+    waiter.reject(call.unanswered(signal.reason));
+  }
+}
+
+/** Makes a call that writes nothing, and returns undefined if that has no answer in time. */
+export async function within<T>(
+  ms: number,
+  signal: AbortSignal | undefined,
+  call: (limit: AbortSignal) => Promise<T>,
+): Promise<T | undefined> {
+  if (signal?.aborted) {
+    throw gaveUp(signal);
+  }
+  const limit = new AbortController();
+  const timer = setTimeout(() => limit.abort(), ms);
+  const forget = signal && onAbort(signal, () => limit.abort(signal.reason));
+  try {
+    return await call(limit.signal);
+  } catch (error) {
+    if (limit.signal.aborted && !signal?.aborted) {
+      return undefined;
+    }
+    throw error;
+  } finally {
+    clearTimeout(timer);
+    forget?.();
   }
 }
 

@@ -4,11 +4,13 @@ import { randomBytes } from "node:crypto";
 import type { Socket } from "node:net";
 import { resolve } from "node:path";
 import { connect, type TLSSocket } from "node:tls";
+import { Certificate } from "./certificate.js";
 import { type Checked, isRefusal, openProfile, type Profile, type Step } from "./checks.js";
 import { AgentError, proved } from "./errors.js";
 import { type Bytes, type Step as Given, invalid } from "./fields.js";
+import { hearsay } from "./hearsay.js";
 import { checkJob, checkStatement } from "./past.js";
-import { believing, type Exchange, type Route } from "./route.js";
+import { type Exchange, type Route, withoutProof } from "./route.js";
 import { type Call, Elsewhere, type Hold, type Stream } from "./stream.js";
 import { type Found, failure, handOver, kinds, type Request } from "./wire.js";
 
@@ -47,8 +49,7 @@ const verdicts: Record<number, string> = {
   6: "is not a decimal 64-bit integer",
   7: "would overflow 64 bits",
 };
-/** A worker acts on these, so they count only with a proof. */
-const needProof = ["busy", "condition", "id-reused", "called-off", "job-failed", "too-old", "too-early"];
+const doubting = withoutProof(hearsay);
 
 /** Reaches any of several agents with TLS. */
 export class Network implements Route {
@@ -58,11 +59,13 @@ export class Network implements Route {
   readonly dials: (() => Socket)[];
   readonly #dir: string;
   #profile: Profile | undefined;
+  #certificate: Certificate | undefined;
 
   constructor(agents: string[], dir: string) {
     this.#dir = resolve(dir);
     this.key = JSON.stringify([agents, this.#dir]);
-    const shuffled = (agents.length > 0 ? agents : [""]).map((agent) => ({ at: addressOf(agent), by: Math.random() }));
+    const listed = [...new Set(agents.map((agent) => agent.trim()).filter(Boolean))];
+    const shuffled = (listed.length > 0 ? listed : [""]).map((agent) => ({ at: addressOf(agent), by: Math.random() }));
     this.dials = shuffled.sort((a, b) => a.by - b.by).map(({ at }) => this.#dial.bind(this, at));
   }
 
@@ -72,13 +75,13 @@ export class Network implements Route {
   }
 
   open(): void {
-    this.profile.read("key.pem");
+    this.#profile ??= openProfile(this.#dir);
+    this.#certificate = new Certificate(this.#dir);
   }
 
   #dial(at: { host: string; port: number }): Socket {
-    const [cert, key] = [this.profile.read("cert.pem"), this.profile.read("key.pem")];
     // admit takes the place of the check of host names.
-    return connect({ ...at, cert, key, minVersion: "TLSv1.3", rejectUnauthorized: false }).setNoDelay();
+    return connect({ ...at, secureContext: this.#certificate?.context, rejectUnauthorized: false }).setNoDelay();
   }
 
   async admit(stream: Stream, socket: Socket): Promise<void> {
@@ -96,8 +99,12 @@ export class Network implements Route {
     return this.profile.knownRules;
   }
 
-  identity(): number {
-    return this.profile.certificateAge();
+  refusal({ code, message }: AgentError): AgentError {
+    return new AgentError(code === "permission_denied" ? code : "unavailable", `its Hello is refused: ${message}`);
+  }
+
+  identity(): unknown {
+    return this.#certificate?.context;
   }
 
   exchange(request: Request, hold: Hold | undefined): Exchange {
@@ -105,7 +112,7 @@ export class Network implements Route {
       return this.#checking(request);
     }
     try {
-      return ["Release", "Renew", "Stamp"].includes(request.method) ? believing : new Proving(this, request, hold);
+      return ["Release", "Renew", "Stamp"].includes(request.method) ? doubting : new Proving(this, request, hold);
     } catch (error) {
       if (!isRefusal(error)) {
         throw error;
@@ -122,7 +129,7 @@ export class Network implements Route {
       throw new AgentError("unimplemented", `${method} has no proof, so it needs an agent on this machine`);
     }
     const outcome = async (stream: Stream, call: Call, body: Buffer) => {
-      const reply = await believing.outcome(stream, call, body);
+      const reply = await doubting.outcome(stream, call, body);
       try {
         await this.checked(stream, () => check?.(this.profile, asked as never, reply as never));
       } catch (error) {
@@ -163,7 +170,7 @@ export class Network implements Route {
       throw new AgentError("unavailable", "it cites a later cluster file, and shows no hand-over");
     }
     try {
-      this.profile.follow(shard, body);
+      await this.profile.follow(shard, body);
     } catch (error) {
       if (!isRefusal(error) || error.shard === undefined) {
         throw error;
@@ -238,22 +245,18 @@ class Proving implements Exchange {
       answer = await this.network.checked(stream, () => this.#check(said.proof));
     } catch (error) {
       const lied = error instanceof RangeError || (isRefusal(error) && !["file", "later"].includes(error.failure));
-      throw this.#leave(stream, call, (error as Error).message, lied ? body : undefined);
+      throw await this.#leave(stream, call, (error as Error).message, lied ? body : undefined);
     }
     this.served = answer !== unproved && !denials.includes(answer) && !(said.error && answer === done);
     if (said.error && (answer === unproved || (answer === done && !request.writes))) {
-      throw hearsay(said.error, request);
+      throw hearsay(said.error, call);
     }
     if (answer === unproved) {
       const lie = request.writes && checked.spansShards ? undefined : body; // a shard that is down gives no proof
-      throw this.#leave(stream, call, "it says that the call is done, and its proof does not show that", lie);
+      throw await this.#leave(stream, call, "it says that the call is done, and its proof does not show that", lie);
     }
     if (request.kind === kinds.CallOff && [done, refused, calledOff].includes(answer)) {
-      // The job is stopped, but the agent has found an earlier run, or could not look.
-      if (said.error) {
-        throw ["may-have-run", "too-old"].includes(said.error.reason) ? said.error : hearsay(said.error, request);
-      }
-      return {};
+      return {}; // whatever the agent says of earlier runs, since the worker looks for those itself
     }
     if (answer !== done) {
       const [code, message, reason] = errors[answer] as (typeof errors)[number];
@@ -277,23 +280,15 @@ class Proving implements Exchange {
   }
 
   /** Sends later calls to another agent, and keeps the evidence of a lie. */
-  #leave(stream: Stream, call: Call, what: string, lie: Buffer | undefined): AgentError | Elsewhere {
+  async #leave(stream: Stream, call: Call, what: string, lie: Buffer | undefined): Promise<AgentError | Elsewhere> {
     [stream.retired, stream.shunned] = [true, lie !== undefined];
     let why = `the agent at ${stream.address} has given no true answer: ${what}`;
     if (lie && stream.peer) {
-      why += `; ${this.network.profile.report(stream.peer, this.#checked, this.#nonce, lie)}`;
+      why += `; ${await this.network.profile.report(stream.peer, this.#checked, this.#nonce, lie)}`;
       process.emitWarning(`lockledger: ${why}`);
     }
     return call.request.writes ? new AgentError("unknown", why) : new Elsewhere(new AgentError("unavailable", why));
   }
-}
-
-/** Returns the error for a failure that has no proof. */
-function hearsay(said: AgentError, request: Request): AgentError | Elsewhere {
-  if (request.writes || ["already_exists", "unknown"].includes(said.code) || needProof.includes(said.reason)) {
-    return new AgentError(request.writes ? "unknown" : "unavailable", `the agent says, with no proof: ${said.message}`);
-  }
-  return said.reason === "stopping" ? new Elsewhere(said) : said;
 }
 
 const bufferOf = (bytes: Bytes) => Buffer.from(bytes, "latin1");
@@ -301,7 +296,7 @@ const optional = (bytes: Bytes | undefined) => (bytes === undefined ? undefined 
 const stepOf = (step: Given): Step => ({ ...step, name: bufferOf(step.name), value: optional(step.value) });
 
 function addressOf(agent: string): { host: string; port: number } {
-  const [, bracketed, host = bracketed, port] = /^(?:\[([^[\]]+)\]|([^[\]:]+)):(\d{1,5})$/.exec(agent.trim()) ?? [];
+  const [, bracketed, host = bracketed, port] = /^(?:\[([^[\]]+)\]|([^[\]:]+)):(\d{1,5})$/.exec(agent) ?? [];
   if (!host || !(Number(port) > 0 && Number(port) < 65_536)) {
     throw new TypeError(`an agent's address must be HOST:PORT, and not ${JSON.stringify(agent)}`);
   }

@@ -24,6 +24,8 @@ export interface Route {
   knownRules?(): number;
   /** Fails unless an agent has answered there. */
   admit?(stream: Stream, socket: Socket): Promise<void>;
+  /** Returns the error of the calls that waited for a Hello which has failed, if that is not the agent's own. */
+  refusal?(said: AgentError): AgentError;
   /** Returns a value that changes when the worker must show another certificate. */
   identity?(): unknown;
   /** Starts a try of a call. It throws an AgentError for one that must not be sent. */
@@ -39,21 +41,26 @@ export interface Exchange {
   outcome(stream: Stream, call: Call, body: Buffer): object | Promise<object>;
 }
 
-export const believing: Exchange = {
-  nonce: "",
-  outcome(_, call, body) {
-    let error: AgentError;
+/** Returns the exchange of a call with no proof. `errorOf` is given each failure that the agent reports. */
+export function withoutProof(errorOf: (said: AgentError, call: Call) => AgentError | Elsewhere): Exchange {
+  const outcome = (_: Stream, call: Call, body: Buffer) => {
+    let said: AgentError;
     try {
       if (!call.failed) {
         return call.request.reply(body);
       }
-      error = failure(body).error;
+      said = failure(body).error;
     } catch (damage) {
       throw call.unanswered(damage);
     }
-    throw error.reason === "stopping" && error.code !== "unknown" && !call.hold ? new Elsewhere(error) : error;
-  },
-};
+    throw errorOf(said, call);
+  };
+  return { nonce: "", outcome };
+}
+
+const believing = withoutProof((said, { hold }) =>
+  said.reason === "stopping" && said.code !== "unknown" && !hold ? new Elsewhere(said) : said,
+);
 
 /** Returns the way to the agent on this machine, which is believed. */
 export function localRoute(at: Address): Route {

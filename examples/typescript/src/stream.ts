@@ -38,6 +38,10 @@ export interface Hold {
   readonly name: string;
   /** When the agent's promise runs out. */
   until: number;
+  /** That is not believed until it has been renewed. */
+  stale: boolean;
+  /** Its Acquire. */
+  readonly asked: Request;
   /** Set once it is over: whether that is a loss, and not its own caller's doing. */
   lost?: boolean;
   readonly onEnd: (() => void)[];
@@ -66,6 +70,17 @@ export class Call {
     return new Promise((resolve, reject) => {
       this.waiter = { resolve, reject };
     });
+  }
+
+  /**
+   * Whether it is sent even if its caller gives up: a release, or an ending that keeps an id from reuse.
+   * A job of `update` may be repeated, so its commit is not among them.
+   */
+  get insists(): boolean {
+    const [{ kind }, asked] = [this.request, this.hold?.asked.fields];
+    return kind === kinds.Commit
+      ? asked?.once !== undefined && !asked.repeatable
+      : [kinds.Release, kinds.MarkDone, kinds.MarkFailed].includes(kind);
   }
 
   /** Returns its error if no answer comes. */
@@ -134,14 +149,24 @@ export class Stream {
     const call = new Call(request, this.#nextNumber(), body, hold);
     this.#calls.set(call.number, call);
     this.socket.ref();
+    if (request.kind === kinds.Release) {
+      this.#forget(hold, false); // its holder is told before the locks can pass on
+    }
     if (this.socket.destroyed) {
       setImmediate(() => this.#end(new Error("the stream is closed")));
     } else if (request.kind === kinds.HandOver) {
-      this.socket.write(message(request.kind, call.number, body), "latin1"); // the agent may be admitted only after it
+      this.#sendAtOnce(call); // the agent may be admitted only after it
     } else {
       this.#queue(call);
     }
     return call;
+  }
+
+  #sendAtOnce(call: Call): void {
+    if (!call.sent && this.awaits(call)) {
+      call.sent = recently();
+      this.socket.write(message(call.request.kind, call.number, call.body), "latin1");
+    }
   }
 
   #queue(call: Call): void {
@@ -162,7 +187,12 @@ export class Stream {
     call.waiter = undefined;
     if (!this.awaits(call)) {
       this.discard(call.request.kind === kinds.Acquire ? call.hold : undefined);
-    } else if (!call.sent && call.request.kind !== kinds.Release) {
+    } else if (call.insists) {
+      // In their order, and at once, since the program may be about to end.
+      for (const queued of this.#outbox.filter(({ hold }) => hold === call.hold)) {
+        this.#sendAtOnce(queued);
+      }
+    } else if (!call.sent) {
       this.#calls.delete(call.number);
     } else if (!call.hold) {
       this.socket.write(message(kinds.Cancel, call.number, ""), "latin1");
@@ -193,7 +223,7 @@ export class Stream {
       this.#outbox.push(...next);
       this.#room -= next.length;
     }
-    const calls = this.#outbox.filter((call) => this.#calls.has(call.number));
+    const calls = this.#outbox.filter((call) => this.#calls.has(call.number) && !call.sent);
     if (!probed && recently() - this.#heard > freshMs && calls.some((call) => call.request.writes)) {
       this.#sendProbe();
       return;
@@ -229,7 +259,10 @@ export class Stream {
   }
 
   #read(data: Buffer): void {
-    [this.#heard, this.#quietTicks] = [recently(), 0];
+    this.#heard = recently();
+    if (this.admitted) {
+      this.#quietTicks = 0; // a stranger could hold the calls for ever with a byte now and then
+    }
     this.#inbox.push(data);
     this.#missing -= data.length;
     if (this.#missing > 0) {
@@ -269,20 +302,21 @@ export class Stream {
       if (call) {
         call.failed = kind === kinds.Failed;
         this.#answer(call, body);
-      } else if (number === this.#probe && number !== helloNumber) {
+      } else if (number === this.#probe && number > helloNumber) {
         this.#resume();
       } else if (number === this.#marker && number !== 0) {
         [this.#marker, this.#room] = [0, this.#room + this.#marked];
         this.#flush();
       } else if (number === helloNumber && kind === kinds.Done && !this.#greeted) {
-        this.#greeted = true;
+        [this.#greeted, this.#quietTicks] = [true, 0];
         this.address = `${this.socket.remoteAddress}:${this.socket.remotePort}`;
         Promise.resolve(this.route.admit?.(this, this.socket)).then(
           () => this.#resume(),
           (error) => this.#end(error),
         );
       } else if (kind === kinds.Failed) {
-        this.#end(failure(body).error, !this.#greeted);
+        const said = failure(body).error;
+        this.#end(this.route.refusal?.(said) ?? said, !this.#greeted);
       }
     } else if (kind === kinds.Lost) {
       this.#forget(this.#holds.get(number), true);
@@ -293,13 +327,20 @@ export class Stream {
 
   #answer(call: Call, body: Buffer): void {
     const { number, hold, failed, request } = call;
+    if (!call.sent) {
+      throw new Error("it answers a call that has not been sent");
+    }
+    this.#quietTicks = 0;
     if (request.kind === kinds.Acquire && !failed) {
-      const until = call.sent + body.readUInt32BE();
+      const validMs = body.readUInt32BE();
       call.hold = {
         stream: this,
         number,
         name: this.#name + number,
-        until,
+        until: call.sent + validMs,
+        // The promise includes the wait, by the agent's clock. Over a long one, the clocks drift past its margin.
+        stale: this.#heard - call.sent > validMs / 3,
+        asked: request,
         lost: undefined,
         onEnd: [],
         checks: undefined,
@@ -307,7 +348,9 @@ export class Stream {
       this.#holds.set(number, call.hold);
       this.holdsByName.set(call.hold.name, call.hold);
     } else if (hold && request.kind === kinds.Renew) {
-      hold.until = Math.max(hold.until, failed ? 0 : call.sent + body.readUInt32BE());
+      if (!failed) {
+        [hold.until, hold.stale] = [Math.max(hold.stale ? 0 : hold.until, call.sent + body.readUInt32BE()), false];
+      }
     } else if (hold && !(failed && ["invalid_argument", "resource_exhausted"].includes(failure(body).error.code))) {
       this.#forget(hold, false);
     }

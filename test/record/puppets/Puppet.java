@@ -2,6 +2,7 @@ import java.io.BufferedReader;
 import java.io.InputStreamReader;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
@@ -131,14 +132,17 @@ final class Puppet implements Runnable {
     if (order.get(0).equals("fail")) {
       throw new Failure();
     }
+    var unwritten = new HashSet<>(records.stream().map(word -> word.substring(1)).toList());
     for (String word : order.get(0).equals("commit") ? order.subList(1, order.size()) : List.<String>of()) {
       String[] parts = word.split(",");
+      unwritten.remove(parts[0]);
       if (parts[1].equals("-")) {
         grant.delete(parts[0]);
       } else {
         grant.set(parts[0], parts[1].substring(1));
       }
     }
+    unwritten.forEach(grant::keep);
     return order.get(0);
   }
 }

@@ -1,7 +1,8 @@
 // A worker's profile: its certificate, the cluster files that it has learned, and its evidence.
 // This is all that the package `lockledger` uses of the verifier, to check agents on the network as docs/checks.md says.
 import { createPrivateKey, randomBytes, sign, X509Certificate } from "node:crypto";
-import { existsSync, mkdirSync, readFileSync, renameSync, rmSync, statSync, writeFileSync } from "node:fs";
+import { existsSync, readFileSync } from "node:fs";
+import { access, mkdir, readFile, rename, rm, writeFile } from "node:fs/promises";
 import { dirname, join } from "node:path";
 import { type Cluster, knownRules } from "../cluster.js";
 import { checkClusterFile } from "../clusterfile.js";
@@ -18,6 +19,8 @@ export { Refusal };
 /** A gateway's key is the provider's, which must not be able to pose as an agent. */
 const roles = ["reader", "worker", "operator"];
 const [badAgent, maxReceived] = [37, 64 << 10];
+/** How long a call waits for a file to be saved. A volume can hang. */
+const saveWithinMs = 5000;
 
 /** What a client's certificate says. `role` is as the owner has signed it. */
 function credentialIn(certificate: X509Certificate) {
@@ -36,6 +39,8 @@ function credentialIn(certificate: X509Certificate) {
 export class Profile {
   readonly knownRules = knownRules;
   readonly trust: Trust;
+  /** The files that are being saved, by path. So a volume that hangs takes few of Node's threads. */
+  readonly #saving = new Map<string, Promise<void>>();
 
   constructor(private readonly dir: string) {
     this.trust = new Trust(this.#trustedFiles());
@@ -97,21 +102,12 @@ export class Profile {
     return made && cluster.enrolled(key, role, enrolment) ? key : undefined;
   }
 
-  /** Returns a number that changes when the worker's certificate is renewed. */
-  certificateAge(): number {
-    try {
-      return statSync(join(this.dir, "cert.pem")).mtimeMs;
-    } catch {
-      return 0;
-    }
-  }
-
   /** Checks a hand-over, and saves it for the next start. */
-  follow(shard: number, handOver: Buffer): void {
+  async follow(shard: number, handOver: Buffer): Promise<void> {
     const name = this.#handOverName(shard);
     this.trust.follow(shard, handOver);
     try {
-      save(join(this.dir, name), handOver);
+      await this.#saveBriefly(join(this.dir, name), (path) => save(path, handOver));
     } catch (error) {
       process.emitWarning(`lockledger: could not save the new cluster file: ${error}`);
     }
@@ -123,37 +119,47 @@ export class Profile {
   }
 
   /** Saves a signed report of an agent's first lie, for `lockledger verify`. Returns where, or why it cannot. */
-  report(agent: Buffer, { form }: Checked, nonce: Buffer, answer: Buffer): string {
+  async report(agent: Buffer, { form }: Checked, nonce: Buffer, answer: Buffer): Promise<string> {
     const path = join(this.dir, "evidence", `report-bad-agent-${hex(agent.subarray(0, 8))}.bin`);
-    const [cluster, record] = [this.#newest, form.claims[0]?.name as Buffer];
+    const received = Buffer.concat([nonce, answer]).subarray(0, maxReceived);
+    const saveNew = async () => save(path, await this.#signedReport(agent, form.claims[0]?.name as Buffer, received));
     try {
-      const { key, role, enrolment } = credentialIn(new X509Certificate(this.read("cert.pem")));
-      const accusation = [
-        int(1, badAgent),
-        int(2, cluster.shardOf(record)),
-        int(8, (setOf(cluster) << 32n) | 1n),
-        agent,
-      ];
-      const particulars = [Buffer.alloc(1 + 40 + 8), counted(record), Buffer.alloc(8)];
-      const received = counted(Buffer.concat([nonce, answer]).subarray(0, maxReceived));
-      const report = Buffer.concat([...accusation, key, role, enrolment, ...particulars, received]);
-      const signature = sign(null, cluster.digest("report", report), createPrivateKey(this.read("key.pem")));
-      const piece = Buffer.concat([Buffer.from(evidenceMagic), cluster.id, Buffer.of(6), report, signature]);
-      if (!existsSync(path)) save(path, piece);
+      await this.#saveBriefly(path, () => access(path).catch(saveNew));
       return `the evidence is in ${path}`;
     } catch (error) {
       return `the evidence could not be saved: ${error}`;
     }
   }
+
+  async #signedReport(agent: Buffer, record: Buffer, received: Buffer): Promise<Buffer> {
+    const cluster = this.#newest;
+    const { key, role, enrolment } = credentialIn(new X509Certificate(await readFile(join(this.dir, "cert.pem"))));
+    const accusation = [int(1, badAgent), int(2, cluster.shardOf(record)), int(8, (setOf(cluster) << 32n) | 1n), agent];
+    const particulars = [Buffer.alloc(1 + 40 + 8), counted(record), Buffer.alloc(8)];
+    const report = Buffer.concat([...accusation, key, role, enrolment, ...particulars, counted(received)]);
+    const secret = createPrivateKey(await readFile(join(this.dir, "key.pem")));
+    const signature = sign(null, cluster.digest("report", report), secret);
+    return Buffer.concat([Buffer.from(evidenceMagic), cluster.id, Buffer.of(6), report, signature]);
+  }
+
+  /** Waits for work on a file, or for that which is under way. It goes on if this fails for taking too long. */
+  #saveBriefly(path: string, work: (path: string) => Promise<void>): Promise<void> {
+    const saving = this.#saving.get(path) ?? work(path).finally(() => this.#saving.delete(path));
+    this.#saving.set(path, saving);
+    return new Promise((resolve, reject) => {
+      const timer = setTimeout(() => reject(new Error(`it has taken over ${saveWithinMs} ms`)), saveWithinMs);
+      saving.then(resolve, reject).finally(() => clearTimeout(timer));
+    });
+  }
 }
 
-function save(path: string, content: Buffer): void {
-  mkdirSync(dirname(path), { recursive: true, mode: 0o700 });
+async function save(path: string, content: Buffer): Promise<void> {
+  await mkdir(dirname(path), { recursive: true, mode: 0o700 });
   const draft = join(dirname(path), `.${hex(randomBytes(8))}`);
   try {
-    writeFileSync(draft, content, { mode: 0o600, flush: true });
-    renameSync(draft, path);
+    await writeFile(draft, content, { mode: 0o600, flush: true });
+    await rename(draft, path);
   } finally {
-    rmSync(draft, { force: true });
+    await rm(draft, { force: true });
   }
 }

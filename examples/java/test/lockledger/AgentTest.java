@@ -340,7 +340,7 @@ final class AgentTest {
       stream.release(hold);
     }
     for (var read : reads) {
-      expect("a read has failed", false, stream.await(Wire.GET, read, deadline).failed());
+      expect("a read has failed", false, stream.await(read, deadline).failed());
     }
     stream.close();
     List<Integer> sent = List.copyOf(kinds);

@@ -96,9 +96,8 @@ final class Rig implements AutoCloseable {
   /** Serves TLS with a profile's certificate, and passes each message on to an honest agent. Returns its address. */
   String liar(Path profile, String honest, Filter filter) throws Exception {
     var loopback = InetAddress.getLoopbackAddress();
-    var listener =
-        new Network(new Profile(profile), List.of()).tls().getServerSocketFactory().createServerSocket(0, 9, loopback);
-    var dialler = new Network(new Profile(cluster.resolve("worker")), List.of()).tls().getSocketFactory();
+    var listener = Certificate.in(profile).tls().getServerSocketFactory().createServerSocket(0, 9, loopback);
+    var dialler = Certificate.in(cluster.resolve("worker")).tls().getSocketFactory();
     inBackground(() -> {
       while (true) {
         Socket worker = listener.accept();
