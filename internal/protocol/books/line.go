@@ -131,14 +131,6 @@ func (s *Seal) Check(f *cluster.File) error {
 // When bounds a time, in Unix nanoseconds. Earliest is zero if it is unknown.
 type When struct{ Earliest, Latest int64 }
 
-// Settled takes a range that is too narrow to matter for its end, by which a cut at a moment goes too.
-func (w When) Settled() When {
-	if w.Latest-w.Earliest <= int64(wire.ClocksAgree) {
-		w.Earliest = w.Latest
-	}
-	return w
-}
-
 // Code implements codec.Format.
 func (w *When) Code(c *codec.Coder) {
 	codec.U64(c, &w.Earliest)

@@ -109,10 +109,18 @@ func (c *checker) compare(step *follow.Step, made *commit) error {
 	}
 	if made.since = c.head.since; !bytes.Equal(codec.Append(nil, made), codec.Append(nil, c.head)) {
 		return c.differs(index, "another commit than the log")
-	} else if distance(c.head.when.Settled(), step.Nanos().Settled()) > 0 {
+	} else if distance(byItsEnd(c.head.when), byItsEnd(step.Nanos())) > 0 {
 		return c.differs(index, "another time than the log")
 	}
 	return c.advance()
+}
+
+// byItsEnd leaves out the start of a narrow range, which in a book of 0.6.0 depends on where its replay began.
+func byItsEnd(w books.When) books.When {
+	if settled := w.Settled(); settled.Earliest == settled.Latest {
+		w.Earliest = w.Latest
+	}
+	return w
 }
 
 // read yields all the book's commits, once their proofs are checked.

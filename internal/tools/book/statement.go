@@ -157,7 +157,12 @@ func (w *walk) flush(ctx context.Context) error {
 	}
 	transfers, err := w.join(ctx, w.found)
 	for i := 0; err == nil && i < len(transfers); i++ {
-		err = w.give(ctx, transfers[i].line(transfers[i].own, transfers[i].own.write(w.Name)))
+		t := &transfers[i]
+		l := t.line(t.own, t.own.write(w.Name))
+		if t.home != nil { // or else its date is unknown
+			l.When = w.Place(l.When)
+		}
+		err = w.give(ctx, l)
 	}
 	w.found = nil
 	return err

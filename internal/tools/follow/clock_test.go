@@ -614,7 +614,12 @@ func TestACutLeavesOutABatchAtTheTimeThatAnyHistoryGives(t *testing.T) {
 				t.Fatal(err)
 			}
 			for _, archived := range [][]int{{0, 1, 2}, {0, 1}, {0, 2}, {0}} {
-				if got, err := build(archived...).until(t, step.Earliest); err != nil || got > before || len(archived) > 1 && got != before {
+				l := build(archived...)
+				got, err := l.until(t, step.Earliest)
+				if len(archived) < 3 && err != nil && slices.Contains(l.sides(t, step.Earliest), before) {
+					continue // a missing witness may have certified it by then
+				}
+				if err != nil || got != before {
 					t.Errorf("dated by %v and cut by %v: %d writes, not %d (%v)", asked, archived, got, before, err)
 				}
 			}

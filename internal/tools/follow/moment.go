@@ -13,7 +13,7 @@ import (
 )
 
 // This file looks up where one shard's log passes a moment, by the times that a history gives. It keeps the batches up to the
-// last that is wholly before the moment. Where those times allow more than one answer it chooses none, and names the sides.
+// last whose date is before the moment. Where those times allow more than one answer it chooses none, and names the sides.
 
 // A refusal lists this many cuts from each end of the log, and leaves out any between them.
 const sidesAtEachEnd = 5
@@ -27,6 +27,13 @@ type passage struct {
 	// before is the last batch that is wholly before the moment, and after the first since then that is wholly from it on. Zero is none.
 	// The times of those between them are ranges that hold the moment.
 	before, after uint64
+	// keep is the last batch whose date is before the moment.
+	keep uint64
+	// strict refuses a cut that would be another if the witnesses whose times are missing had given them, as they may have to a history.
+	strict bool
+	// unproved is why a write may be on the wrong side of that cut, and unprovedAt has the batches with such writes.
+	unproved   error
+	unprovedAt []uint64
 	// sides has the batches at which the log comes to the moment, or gets past it.
 	sides []uint64
 	busy  bool // a batch since the last of those may write
@@ -70,7 +77,23 @@ func (p *passage) add(b scanned) {
 			p.unsettled = append(p.unsettled, b)
 		}
 	}
+	p.place(b)
 	p.end, p.busy = b.span, p.busy || b.mayWrite()
+}
+
+// place puts a batch on the side of its date. A write must be kept if it was acknowledged before the moment, and dropped if it was called later.
+func (p *passage) place(b scanned) {
+	proved := b.unacknowledged >= p.moment
+	if b.latest < p.moment {
+		p.keep, proved = b.Header.Index, true
+	} else if b.date() < p.moment && (b.mayWrite() || b.width() <= near) {
+		p.keep, proved = b.Header.Index, b.sentBy < p.moment && (!p.strict || b.fullyTimed())
+	}
+	if proved && p.keep == b.Header.Index { // all before it had been sent too
+		p.unproved, p.unprovedAt = nil, nil
+	} else if !proved && b.mayWrite() {
+		p.unproved, p.unprovedAt = cmp.Or(p.unproved, inDoubt(b, min(b.earliest, b.unacknowledged))), append(p.unprovedAt, b.Header.Index)
+	}
 }
 
 // addSide leaves out a cut that would have the same records as the last.
@@ -99,14 +122,14 @@ func (p *passage) findDisagreement(b scanned) {
 		p.unsettled = p.unsettled[1:]
 		waited := len(wide.times) >= wide.quorum && (wide.signers != nil || wide.Header.Epoch == b.Header.Epoch)
 		if p.doubt == nil && (!waited || b.width() > apart || b.earliest < wide.latest-near) {
-			p.doubt = inDoubt(wide)
+			p.doubt = inDoubt(wide, wide.earliest)
 		}
 	}
 }
 
-func inDoubt(b scanned) error {
+func inDoubt(b scanned, earliest int64) error {
 	return fmt.Errorf("the witnesses' times disagree or are missing near that time, and show only that batch %d is from between %s and %s",
-		b.Header.Index, stamp(b.earliest), stamp(b.latest))
+		b.Header.Index, stamp(earliest), stamp(b.latest))
 }
 
 // findStep looks for clocks that were set, within a second of the moment. Times that fall show that.
@@ -136,16 +159,16 @@ func (p *passage) findStep(b scanned) {
 // refusal says why the moment names no one cut, or is nil.
 func (p *passage) refusal() error {
 	if len(p.unsettled) > 0 && p.doubt == nil {
-		p.doubt = inDoubt(p.unsettled[0])
+		p.doubt = inDoubt(p.unsettled[0], p.unsettled[0].earliest)
 	}
-	return cmp.Or(p.again, p.doubt, p.step, p.rival)
+	return cmp.Or(p.again, p.doubt, p.step, p.rival, p.unproved)
 }
 
 func stamp(t int64) string { return time.Unix(0, t).UTC().Format(time.RFC3339Nano) }
 
 // lookUp sets the least and the most that a shard may keep. It reads the log to its end, since clocks may yet be set back over the moment.
 func (t *tracks) lookUp(ctx context.Context, k *track, moment time.Time) error {
-	p, others, last := &passage{moment: nanos(moment), times: clocks{}}, new(rivals), k.start
+	p, others, last := &passage{moment: nanos(moment), strict: !t.target.AsStatements, times: clocks{}}, new(rivals), k.start
 	err := t.read(ctx, k, func(b scanned) {
 		p.add(b)
 		others.add(b, b.earliest >= p.moment)
@@ -159,6 +182,9 @@ func (t *tracks) lookUp(ctx context.Context, k *track, moment time.Time) error {
 		p.again = fmt.Errorf("the log passes that time more than once: it had reached %s before the backup", stamp(passed))
 	}
 	sides := p.sides
+	if cmp.Or(p.again, p.doubt, p.step) == nil && p.unproved != nil {
+		sides = slices.DeleteFunc(append(p.unprovedAt, p.unprovedAt[len(p.unprovedAt)-1]+1), func(batch uint64) bool { return batch > last })
+	}
 	if errs := bothEnds(others.errors()); len(errs) > 0 && p.before != 0 {
 		more, why := t.tryErrors(ctx, k, p, errs)
 		sides, p.rival = slices.Compact(slices.Sorted(slices.Values(slices.Concat(sides, more)))), why
@@ -179,7 +205,7 @@ func (t *tracks) lookUp(ctx context.Context, k *track, moment time.Time) error {
 	case p.after == 0:
 		return fmt.Errorf("%w, at %s", errArchiveEnds, stamp(p.end.earliest))
 	}
-	k.goal, k.limit = p.before, p.after-1
+	k.goal, k.limit = p.keep, max(p.keep, p.after-1)
 	return nil
 }
 

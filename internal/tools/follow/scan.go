@@ -57,8 +57,19 @@ func (s *scan) next(ctx context.Context) (scanned, error) {
 	}
 }
 
-// mayWrite reports whether the batch has anything that can change a record.
-func (b scanned) mayWrite() bool { return len(b.Parsed.Frames)+len(b.Parsed.Carried) > 0 }
+// mayWrite reports whether the batch has anything that can change a record. A notice can, by giving a waiting Apply its turn.
+func (b scanned) mayWrite() bool {
+	return len(b.Parsed.Frames)+len(b.Parsed.Carried)+len(b.Parsed.Notices) > 0
+}
+
+// fullyTimed reports whether no missing time could move the middle one.
+func (b scanned) fullyTimed() bool {
+	if len(b.times) < b.quorum {
+		return false
+	}
+	middle, _ := b.times.middle(b.quorum)
+	return middle.width() == 0
+}
 
 // cite is a batch of another shard, as a worker or a parcel has named it. A worker's may be false.
 type cite struct {

@@ -19,7 +19,7 @@ import (
 const (
 	near = int64(wire.ClocksAgree)
 	// Distance keeps the times of witnesses with right clocks no further apart.
-	apart = int64(500 * time.Millisecond)
+	apart = int64(books.Apart)
 	// A longer step from one batch to the next is an outage or a jump of the clocks.
 	longStep = int64(time.Second)
 )
@@ -33,7 +33,7 @@ func (w When) Nanos() books.When {
 }
 
 // isFrom reports whether a statement that ends at a moment leaves out what has this time.
-func (w When) isFrom(moment time.Time) bool { return w.Nanos().Settled().Earliest >= nanos(moment) }
+func (w When) isFrom(moment time.Time) bool { return w.Nanos().Date() >= nanos(moment) }
 
 // span is a When in Unix nanoseconds. Zero is unknown.
 type span struct{ earliest, latest int64 }
@@ -41,6 +41,8 @@ type span struct{ earliest, latest int64 }
 func between(a, b int64) span { return span{min(a, b), max(a, b)} }
 func (s span) width() int64   { return s.latest - s.earliest }
 func (s span) when() When     { return When{time.Unix(0, s.earliest).UTC(), time.Unix(0, s.latest).UTC()} }
+
+func (s span) date() int64 { return books.When{Earliest: s.earliest, Latest: s.latest}.Date() }
 
 func (s span) clamp(t int64) int64 { return min(max(t, s.earliest), s.latest) }
 
@@ -63,6 +65,9 @@ type dated struct {
 	set     uint32 // by whose positions the times go
 	times   clocks
 	signers []int // of its own certificate, if the stretch has that
+	// If the clocks were right, it was not acknowledged before unacknowledged, and had been sent by sentBy.
+	// Where times are missing, these can lie on the wrong side of its date.
+	unacknowledged, sentBy int64
 }
 
 // lowest returns the least time that is not well before a batch was sent, which would show a wrong clock.
@@ -94,11 +99,12 @@ func (d *dater) date(s *Stretch, quorum quorums) []dated {
 		d.raise(s.Batches[i])
 		if b := &all[i]; b.signers != nil && len(b.times) >= quorum(b.set) {
 			b.span = d.certified(b, s.Batches[i].Position.Index, quorum(b.set))
-			d.fill(all[from:i], b.span, quorum)
+			b.unacknowledged, b.sentBy = b.latest, b.earliest
+			d.fill(all[from:i], b.span, from == 0, quorum)
 			d.before, from = b.earliest, i+1
 		}
 	}
-	d.fill(all[from:], span{}, quorum) // only a log's tail has no certificate after it
+	d.fill(all[from:], span{}, from == 0, quorum) // only a log's tail has no certificate after it
 	return all
 }
 
@@ -145,9 +151,9 @@ func (d *dater) certified(b *dated, index uint64, quorum int) span {
 
 // fill dates the batches between the last certified one and the next, which bound their times.
 //
-// Readers begin at different batches, and so know more or less of what came before. That may narrow a range, but it
-// must not move the end of a narrow one: a statement and an export both go by that. See journal/bugs/statement-differs-from-export.md.
-func (d *dater) fill(batches []dated, next span, quorumOf quorums) {
+// Readers begin at different stretches, and so know more or less of what came before those that open one. That
+// must not move a date: a statement and an export both go by that. See journal/bugs/statement-differs-from-export.md.
+func (d *dater) fill(batches []dated, next span, opening bool, quorumOf quorums) {
 	before := cmp.Or(d.before, next.earliest)
 	if next != (span{}) && before <= next.latest+near {
 		before = min(before, next.latest)
@@ -155,10 +161,14 @@ func (d *dater) fill(batches []dated, next span, quorumOf quorums) {
 	bounds := between(before, cmp.Or(next.latest, before))
 	for i := range batches {
 		b, quorum := &batches[i], quorumOf(batches[i].set)
+		b.unacknowledged, b.sentBy = min(d.before, bounds.earliest), cmp.Or(next.earliest, bounds.latest)
 		if b.span = bounds; len(b.times) == 0 || next.width() > apart && len(b.times) < quorum {
 			continue
 		}
 		own, agreed := b.times.middle(min(quorum, len(b.times)))
+		if len(b.times) >= quorum {
+			b.unacknowledged = max(b.unacknowledged, own.earliest)
+		}
 		if !agreed {
 			own.earliest = b.times.least()
 		}
@@ -178,8 +188,11 @@ func (d *dater) fill(batches []dated, next span, quorumOf quorums) {
 		default:
 			b.latest = min(own.latest, next.latest)
 		}
-		if own.earliest <= b.latest+near {
-			b.earliest = max(b.earliest, min(own.earliest, cmp.Or(next.earliest, own.earliest)))
+		b.sentBy = min(own.earliest, cmp.Or(next.earliest, own.earliest))
+		if opening {
+			b.earliest = b.sentBy
+		} else if own.earliest <= b.latest+near {
+			b.earliest = max(b.earliest, b.sentBy)
 		}
 		b.earliest = min(b.earliest, b.latest)
 	}

@@ -310,7 +310,7 @@ func TestWhereAReaderBeginsMovesNoDate(t *testing.T) {
 			want := whole.date(s, w.quorums)
 			for _, before := range certified {
 				for i, got := range newDater(before).date(s, w.quorums) {
-					if got.width() <= near && want[i].width() <= near && got.latest != want[i].latest {
+					if got.width() <= near && want[i].width() <= near && (got.latest != want[i].latest || len(got.times) > 0 && got.date() != want[i].date()) {
 						t.Fatalf("seed %d: batch %d is dated %v, but %v from a later start", seed, s.Batches[i].Position.Index, want[i].span, got.span)
 					}
 				}

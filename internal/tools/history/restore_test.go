@@ -45,6 +45,7 @@ type worldShard struct {
 	open      *follow.Stretch
 	stretches followtest.Source
 	waiting   []string // jobs whose last batch has no certificate yet
+	untimed   []uint64 // batches for which a witness gave no time
 }
 
 func newWorld(t *testing.T, seed uint64) *world {
@@ -109,6 +110,9 @@ func (w *world) batch(s *worldShard, certify bool, frames ...wire.Frame) {
 		return wire.WithSetting(seen(n)+int64(s.off[n]), time.Duration(seen(n))-1000*time.Hour)
 	}
 	live := slices.DeleteFunc([]int{0, 1, 2}, func(n int) bool { return n == w.down })
+	if w.down >= 0 {
+		s.untimed = append(s.untimed, s.Ledger.Tip().Index)
+	}
 	for _, n := range live {
 		followtest.Time(s.Log, next, n, func(uint64) wire.Handled { return wire.Handled{Seen: read(n)} })
 	}
@@ -248,7 +252,7 @@ func TestARestoreUntilATimeKeepsExactlyWhatAHistoryDatesBeforeIt(t *testing.T) {
 			kept, err := w.restore(t, writes, follow.Target{Until: moment})
 			refusal, refused := errors.AsType[*follow.Refusal](err)
 			switch {
-			case err != nil && !w.wrong:
+			case err != nil && !w.wrong && !(refused && w.leavesOpen(refusal, moment)):
 				t.Errorf("with right clocks, %v is refused: %v", moment, err)
 			case refused:
 				for _, side := range refusal.Sides {
@@ -263,6 +267,13 @@ func TestARestoreUntilATimeKeepsExactlyWhatAHistoryDatesBeforeIt(t *testing.T) {
 				w.compare(t, writes, kept, moment)
 			}
 		}
+	})
+}
+
+// leavesOpen reports whether a missing witness's time could put a batch that a refusal lists on either side of the moment.
+func (w *world) leavesOpen(refusal *follow.Refusal, moment time.Time) bool {
+	return slices.ContainsFunc(refusal.Sides, func(side follow.CutBefore) bool {
+		return slices.Contains(w.shards[side.Shard].untimed, side.Batch) && side.Earliest.Before(moment) && !side.Latest.Before(moment)
 	})
 }
 
