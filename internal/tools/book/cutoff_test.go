@@ -91,3 +91,32 @@ func TestAStatementEndsWithWhatAnExportHas(t *testing.T) {
 	_, err := Check(t.Context(), booked)
 	check(t, err)
 }
+
+// One witness is down, and another sees the payment only after a pause, in which the periods meet.
+func TestALineWithARangeIsInOneOfTwoAdjoiningStatements(t *testing.T) {
+	const name = "acct/0"
+	for pause, inFirst := range map[time.Duration]int{400 * time.Millisecond: 1, 2 * time.Second: 0} {
+		fixture := cluster.Generate(1, 3, 1, 1)
+		l := lt.NewShard(t, fixture, 0)
+		worker, source := l.Worker(1), followtest.Source{followtest.Stretch(l, 1, len(l.Batches))}
+		l.Now += int64(time.Second)
+		l.Append(wire.Body{Frames: []wire.Frame{worker.Frame(lt.Add(1, wire.NoWindow, name))}})
+		s, cutOff := followtest.Stretch(l, len(l.Batches), len(l.Batches)), l.Now+int64(pause/2)
+		s.Settlement.Certificate.Signers = nil
+		for n := range 2 {
+			s.Settlement.Certificate.Signers = append(s.Settlement.Certificate.Signers, l.Countersign(n, 1, s.Settlement.Position.Hash))
+			l.Now += int64(pause)
+		}
+		l.Stamp()
+		a, err := archive.Open(archivetest.Write(t, fixture.File, archivetest.Shape{PerFile: 1, PerSpan: 9}, append(source, s, followtest.Stretch(l, len(l.Batches), len(l.Batches)))), fixture.File)
+		check(t, err)
+		for period, want := range map[books.Period]int{{To: cutOff}: inFirst, {From: cutOff}: 1 - inFirst} {
+			for _, around := range []bool{false, true} {
+				lines, _, _, err := statement(t, &Reader{Archive: a}, books.Question{Name: name, Period: period, Around: around})
+				if check(t, err); len(lines) != want {
+					t.Errorf("after a pause of %v, %+v has %d lines, not %d", pause, period, len(lines), want)
+				}
+			}
+		}
+	}
+}
