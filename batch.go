@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/lockledger/lockledger/internal/host/inturn"
+	"github.com/lockledger/lockledger/internal/host/through"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -122,47 +123,67 @@ func (a *applying) takeTurn(turn wire.Turn) error {
 // runLine sends the next jobs as one line, until one of them has no ending. It returns once all that it has sent have their outcomes.
 func (b *batch) runLine(ctx context.Context) {
 	first, line := b.ended, rand.Uint64()|1
-	var underWay []chan struct{}
+	var underWay []*sentJob
+	var last *sentJob
 	for sent := first; sent == first || len(underWay) > 0; {
 		follows := sent < len(b.jobs) && b.shards[sent] == b.shards[first] && b.shards[first] != alone
 		if sent == first || follows && len(underWay) < b.window && !b.hasFailed(underWay[0]) {
-			underWay = append(underWay, b.send(ctx, sent, wire.Turn{Line: line, Place: uint32(sent - first)}))
+			last = b.send(ctx, sent, wire.Turn{Line: line, Place: uint32(sent - first)}, last)
+			underWay = append(underWay, last)
 			sent++
 			continue
 		}
-		if <-underWay[0]; !b.outcomes[b.ended].Ended() {
+		if <-underWay[0].answered; !b.outcomes[b.ended].Ended() {
 			b.window = 2 * (b.ended - first + 1)
 			break
 		}
 		underWay, b.ended, b.window = underWay[1:], b.ended+1, min(b.window+1, longestWindow)
 	}
-	for _, answered := range underWay {
-		<-answered
+	for _, job := range underWay {
+		<-job.answered
 	}
 }
 
 // hasFailed reports whether the oldest job under way has stopped the line. In an outage, each further one would take as long to fail.
-func (b *batch) hasFailed(answered chan struct{}) bool {
+func (b *batch) hasFailed(oldest *sentJob) bool {
 	select {
-	case <-answered:
+	case <-oldest.answered:
 		return !b.outcomes[b.ended].Ended()
 	default:
 		return false
 	}
 }
 
-// send returns once the job is on its way. The channel is closed when it has its outcome.
-func (b *batch) send(ctx context.Context, i int, turn wire.Turn) chan struct{} {
-	sent, answered := make(chan struct{}), make(chan struct{})
+// sentJob is a job of a line.
+type sentJob struct {
+	answered chan struct{}    // closed once it has its outcome
+	proved   *through.Request // by an agent
+}
+
+// send returns once the job is on its way. Before is the one ahead of it in its line, if there is one.
+func (b *batch) send(ctx context.Context, i int, turn wire.Turn, before *sentJob) *sentJob {
+	sent, own := make(chan struct{}), &sentJob{answered: make(chan struct{})}
 	job := inturn.Job{Turn: turn, Sent: sync.OnceFunc(func() { close(sent) })}
 	go func() {
 		defer job.Sent()
-		defer close(answered) // first, so that a job that fails unsent is known to have
+		defer close(own.answered) // first, so that a job that fails unsent is known to have
 		o := &b.outcomes[i]
-		if o.Result, o.Err = b.client.Apply(inturn.With(ctx, job), b.jobs[i]...); turn.Place > 0 && errors.Is(o.Err, ErrBusy) {
+		if o.Result, own.proved, o.Err = b.client.apply(inturn.With(ctx, job), b.jobs[i]); turn.Place > 0 && errors.Is(o.Err, ErrBusy) {
 			o.Err = ErrSkipped
+		} else if err := own.checkTurn(before); err != nil {
+			*o = Outcome{Err: err}
 		}
 	}()
 	<-sent
-	return answered
+	return own
+}
+
+// checkTurn holds an agent to the order of two jobs whose answers it has proved.
+func (j *sentJob) checkTurn(before *sentJob) error {
+	if j.proved == nil || before == nil {
+		return nil
+	} else if <-before.answered; before.proved == nil {
+		return nil // that job's error stops the batch
+	}
+	return j.proved.CheckTurn(before.proved)
 }

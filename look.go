@@ -18,16 +18,37 @@ func (g *Grant) takeOnce(ctx context.Context) error {
 	if err := g.admit(ctx); err != nil {
 		return err
 	}
-	n := len(g.request.IDs.List)
-	looks := &looks{grant: g, deadline: deadlineOf(ctx), open: make([]*look, n), answers: make(chan *look, n)}
+	looks := g.sendLooks(ctx)
 	defer looks.stop()
-	for i := range n {
-		looks.send(i)
-	}
 	if err := g.send(ctx, looks); err != nil {
 		return err
 	}
 	return g.taken(g.unlessBlocked(ctx, looks.await))
+}
+
+// lookAgain proves to an agent's caller that an id is used, after a post has been told so. A post's own echo does not show the job's memo.
+func (g *Grant) lookAgain(ctx context.Context) {
+	looks := g.sendLooks(ctx)
+	defer looks.stop()
+	for looks.unanswered() {
+		select {
+		case <-ctx.Done():
+			return
+		case l := <-looks.answers:
+			if looks.open[l.claim] = nil; endingOf(l.err) != nil {
+				return
+			}
+		}
+	}
+}
+
+func (g *Grant) sendLooks(ctx context.Context) *looks {
+	n := len(g.request.IDs.List)
+	all := &looks{grant: g, deadline: deadlineOf(ctx), open: make([]*look, n), answers: make(chan *look, n)}
+	for i := range n {
+		all.send(i)
+	}
+	return all
 }
 
 // looks are those of one request: one for each id.

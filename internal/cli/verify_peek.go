@@ -34,7 +34,7 @@ func verifyPeek(f *cluster.File, content []byte) (*verified, error) {
 	}
 	shown := &provedPeek{
 		Record: string(p.Name), Version: p.Version, Pinned: p.Home != nil, Key: p.Opener.Key, Shard: p.Header.Shard, Batch: p.Header.Index,
-		Time: instantOf(p.Certificate.Time()), LatestTime: instantOf(p.Certificate.Latest()), OrEarlier: len(p.Later) > 0 || p.Certificate.Epoch != p.Header.Epoch,
+		Time: instantOf(p.Certificate.Time()), LatestTime: instantOf(p.Certificate.Latest()), OrEarlier: p.MayBeLater(),
 	}
 	value := "no value"
 	if p.HasValue {

@@ -30,8 +30,9 @@ type provenEntry struct {
 	Shard       uint16        `json:"shard"`
 	Epoch       uint64        `json:"epoch"`
 	Batch       uint64        `json:"batch"`
-	Time        time.Time     `json:"time"`        // the earliest at which a signer saw the batch, by its own clock
-	LatestTime  time.Time     `json:"latest_time"` // and the latest: any one of those clocks may be wrong
+	Time        time.Time     `json:"time"`                 // the earliest at which a signer saw the batch, by its own clock
+	LatestTime  time.Time     `json:"latest_time"`          // and the latest: any one of those clocks may be wrong
+	OrEarlier   bool          `json:"or_earlier,omitempty"` // the batch, its coordinator and the times only bound the entry's own
 	Coordinator string        `json:"coordinator"`
 	Witnesses   []string      `json:"witnesses"`
 	Summary     string        `json:"summary"`
@@ -47,7 +48,7 @@ func describeShown(f *cluster.File, s *wire.Shown) provenEntry {
 		Record: string(s.Name), Step: s.Kind.String(), Mode: s.Mode.String(), Ticket: s.Ticket, Version: s.After.Version,
 		ValueHash: s.ValueHash(), Session: s.Stamp.Session.String(), Key: s.Opener.Key, Shard: h.Shard, Epoch: uint64(h.Epoch), Batch: h.Index,
 		Time: time.Unix(0, s.Certificate.Time()).UTC(), LatestTime: time.Unix(0, s.Certificate.Latest()).UTC(),
-		Coordinator: f.LeaderName(h.Leader),
+		OrEarlier: s.MayBeLater(), Coordinator: f.LeaderName(h.Leader),
 	}
 	for _, signer := range s.Certificate.Signers {
 		e.Witnesses = append(e.Witnesses, f.At(s.Certificate.Epoch).Shards[h.Shard].Witnesses[signer.Witness].Name)
@@ -97,7 +98,7 @@ func describeFormat1(f *cluster.File, s *format1.Shown) provenEntry {
 		Record: string(s.Name), Step: s.Kind.String(), Mode: s.Mode.String(), Ticket: s.Ticket, Version: s.After.Version,
 		ValueHash: s.After.Value, Session: s.Session.String(), Shard: h.Shard, Epoch: h.Epoch, Batch: h.Index,
 		Time: time.Unix(0, s.Certificate.Time()).UTC(), LatestTime: time.Unix(0, s.Certificate.Latest()).UTC(),
-		Coordinator: f.NameOf(h.Leader), Summary: s.String(),
+		OrEarlier: s.MayBeLater(), Coordinator: f.NameOf(h.Leader), Summary: s.String(),
 	}
 	for _, signer := range s.Certificate.Signers {
 		e.Witnesses = append(e.Witnesses, f.Shards[h.Shard].Witnesses[signer.Witness].Name)
@@ -122,8 +123,13 @@ func printEntries(entries []provenEntry) {
 		if e.Key != (sig.PublicKey{}) {
 			fmt.Fprintf(stdout, "  Asked by the key %v.\n", e.Key)
 		}
-		fmt.Fprintf(stdout, "  Stamped by %s (shard %d, epoch %d, batch %d) and countersigned by %s, who saw it %s.\n",
+		signed := fmt.Sprintf("by %s (shard %d, epoch %d, batch %d) and countersigned by %s, who saw it %s",
 			e.Coordinator, e.Shard, e.Epoch, e.Batch, strings.Join(e.Witnesses, ", "), e.seen())
+		if e.OrEarlier {
+			fmt.Fprintf(stdout, "  It was no later than a batch stamped %s.\n  It may have been much earlier, and under another coordinator: this file does not date it.\n", signed)
+		} else {
+			fmt.Fprintf(stdout, "  Stamped %s.\n", signed)
+		}
 	}
 	fmt.Fprintln(stdout, "The order was checked against the entry before each grant. Older history rests on those witnesses' word.")
 }

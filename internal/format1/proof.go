@@ -25,6 +25,9 @@ type Shown struct {
 	later          []hop
 }
 
+// MayBeLater reports whether the certificate can be from long after the entry.
+func (s *Shown) MayBeLater() bool { return len(s.later) > 0 || s.Certificate.epoch != s.Header.Epoch }
+
 // hop leads through a later part of the session.
 type hop struct {
 	stamp stamp

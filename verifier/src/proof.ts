@@ -71,6 +71,8 @@ export interface Proven {
   shard: number;
   epoch: string;
   batch: string;
+  /** The entry may be of any earlier batch, so the batch and the times only bound its own. */
+  orEarlier: boolean;
 }
 
 type Shown = ReturnType<typeof readShown>;
@@ -121,5 +123,6 @@ function checkShown(cluster: Cluster, shown: Shown, certified: Set<string>): Pro
     shard: header.shard,
     epoch: String(header.epoch),
     batch: String(header.index),
+    orEarlier: shown.later.length > 0 || certificate.epoch !== header.epoch,
   };
 }

@@ -72,7 +72,8 @@ export function* tellProof(entries: Proven[]): Generator<string> {
     );
     const when = first === last ? `at ${first}` : `between ${first} and ${last}`;
     const where = `shard ${e.shard}, epoch ${e.epoch}, batch ${e.batch}`;
-    yield `  ${quote(e.record)}: ${ticket} was ${happened[e.kind - 1]}; version ${e.version}${value}${old}\n    ${who}witnessed ${when} (${where})`;
+    const dated = `${when} (${where})${e.orEarlier ? " or at any earlier time" : ""}`;
+    yield `  ${quote(e.record)}: ${ticket} was ${happened[e.kind - 1]}; version ${e.version}${value}${old}\n    ${who}witnessed ${dated}`;
   }
 }
 

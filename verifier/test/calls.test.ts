@@ -17,6 +17,8 @@ interface Case {
   job?: string;
   proof: string;
   commit?: { writes: { claim: number; value: string | null }[]; nonce: string; proof: string };
+  turn?: string;
+  before?: Case;
   failure?: string;
   shows?: object;
 }
@@ -33,19 +35,25 @@ function claimOf({ mode, name: digits, issued = "0", add, atLeast }: Case["claim
   };
 }
 
-function shownBy(v: Case) {
+function begin(v: Case) {
   const cluster = clusterNamed(v.cluster);
   const filesOf = (set: number) => cluster.shards.map(() => cluster.sets.get(BigInt(set)) ?? assert.fail());
-  const form = { ...formWith(v.claims.map(claimOf), methods[v.call], v.call === "try"), peek: v.call === "peek" };
+  const plain = formWith(v.claims.map(claimOf), methods[v.call], v.call === "try");
+  const form = { ...plain, peek: v.call === "peek", turn: v.turn ? unhex(v.turn) : undefined };
   assert.equal(hex(form.job), v.job ?? "", v.name);
   const checked = new Checked(new Trust(filesOf(v.now)), form, unhex(v.nonce));
-  let answer = checked.check(filesOf(v.then), unhex(v.proof));
+  return { checked, trusted: filesOf(v.then), answer: checked.check(filesOf(v.then), unhex(v.proof)) };
+}
+
+function shownBy(v: Case) {
+  let { checked, trusted, answer } = begin(v);
+  if (v.before && checked.passed(begin(v.before).checked)) return "turn";
   if (v.commit) {
     assert.equal(answer, 1, v.name);
     const writes = new Map(
       v.commit.writes.map(({ claim, value }) => [claim, value === null ? undefined : unhex(value)]),
     );
-    answer = checked.checkCommit(filesOf(v.then), unhex(v.commit.proof), unhex(v.commit.nonce), writes);
+    answer = checked.checkCommit(trusted, unhex(v.commit.proof), unhex(v.commit.nonce), writes);
   }
   if (answer !== 1) return { answer };
   const granted = checked.granted().map(({ value, version, token }) => ({
@@ -53,7 +61,7 @@ function shownBy(v: Case) {
     version: `${version}`,
     token: `${token}`,
   }));
-  return { answer, granted, ...(form.applies && { verdict: checked.result.verdict }) };
+  return { answer, granted, ...(checked.form.applies && { verdict: checked.result.verdict }) };
 }
 
 test("calls through an agent", () => {

@@ -43,7 +43,7 @@ function check(v: { cluster: string; bytes: string }) {
 
 test("proofs", () => {
   for (const v of load<"cluster" | "bytes">("proofs")) {
-    const got = outcome(() => check(v).entries.map(({ valueHash, latestTime, ...rest }) => rest));
+    const got = outcome(() => check(v).entries.map(({ valueHash, latestTime, orEarlier, ...rest }) => rest));
     assert.deepEqual({ [v.name]: got }, { [v.name]: v.failure ?? v.entries });
   }
 });
@@ -56,10 +56,19 @@ test("one slow clock does not date a proof", () => {
   assert.match(words, /witnessed between 1970-01-01T00:00:00.000Z and 1970-01-01T02:00:00.000Z/);
 });
 
+test("a later batch does not date a proof", () => {
+  const proofs = load<"cluster" | "bytes">("proofs").filter((v) => !v.failure);
+  const vague = proofs.filter((v) => [...tellProof(check(v).entries)].join().includes("or at any earlier time"));
+  assert.deepEqual(
+    vague.map((v) => v.name),
+    ["one hop", "two hops", "a certificate from a later epoch, with every witness"],
+  );
+});
+
 test("proofs of format 1", () => {
   for (const v of load<"cluster" | "bytes">("1/proofs")) {
     const got = outcome(() =>
-      check(v).entries.map(({ session, op, key, time, latestTime, valueHash, value, ...rest }) => ({
+      check(v).entries.map(({ session, op, key, time, latestTime, orEarlier, valueHash, value, ...rest }) => ({
         ...rest,
         value: value ?? "",
       })),

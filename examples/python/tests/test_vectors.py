@@ -40,16 +40,25 @@ def claim_of(given: Any) -> Claim:
     return Claim(name, given["mode"], None, change)
 
 
-def outcome_of(case: Any, proof: bytes) -> Any:
+def begin(case: Any) -> tuple[Checked, list[Cluster]]:
     cluster, call = cluster_named(case["cluster"]), case["call"]
     applies = call in ("apply", "calloff")
     form = form_with([claim_of(claim) for claim in case["claims"]], applies, applies or call == "get", call == "try")
-    form = form._replace(peek=call == "peek")
+    form = form._replace(peek=call == "peek", turn=bytes.fromhex(case.get("turn", "")))
     assert form.job.hex() == case.get("job", "")
-    then = files_of(cluster, case["then"])
     checked = Checked(Trust(files_of(cluster, case["now"])), form, bytes.fromhex(case["nonce"]))
+    return checked, files_of(cluster, case["then"])
+
+
+def outcome_of(case: Any, proof: bytes) -> Any:
+    checked, then = begin(case)
     try:
         answer = checked.check(then, proof)
+        if "before" in case:
+            before, _ = begin(case["before"])
+            before.check(then, bytes.fromhex(case["before"]["proof"]))
+            if checked.passed(before):
+                return "turn"
         if commit := case.get("commit"):
             assert answer == 1
             writes = {w["claim"]: None if w["value"] is None else bytes.fromhex(w["value"]) for w in commit["writes"]}
@@ -62,7 +71,7 @@ def outcome_of(case: Any, proof: bytes) -> Any:
         {"value": None if value is None else value.hex(), "version": str(version), "token": str(token)}
         for version, token, value in checked.granted()
     ]
-    return {"answer": 1, "granted": granted} | ({"verdict": checked.result.verdict} if applies else {})
+    return {"answer": 1, "granted": granted} | ({"verdict": checked.result.verdict} if checked.form.applies else {})
 
 
 class VectorsTest(unittest.TestCase):

@@ -74,7 +74,7 @@ func (t *Trail) begin(shard uint16, r *Request) {
 // note keeps an item of a request if it can prove anything.
 func (t *Trail) note(r *Request, it Certified) {
 	tagged := it.Answer == wire.Echoed || it.Answer == wire.Sighted
-	if it.Answer == wire.Echoed && it.Echo().Answer == wire.Done || !tagged && (it.Answer != 0 || it.Kind == lock.Queued || it.Kind == lock.Expired) {
+	if it.Answer == wire.Echoed && it.Echo().Answer == wire.Done && r.Op.Verb != wire.Look || !tagged && (it.Answer != 0 || it.Kind == lock.Queued || it.Kind == lock.Expired) {
 		return
 	}
 	t.mu.Lock()

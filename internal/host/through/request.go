@@ -190,19 +190,27 @@ func (k *call) accused(lie error) error {
 
 func (c *conn) address() string { return c.agents.Addresses[c.n] }
 
-// A worker acts on these, so they count only with a proof.
-var needProof = []error{
-	session.ErrBusy, session.ErrAlreadyCommitted, session.ErrCondition, session.ErrIDReused, session.ErrCalledOff,
-	session.ErrJobFailed, session.ErrTooOld, session.ErrTooEarly, session.ErrUnknownOutcome,
+// These say only that the call was not served, which an agent is always free to bring about. A worker acts on any other error.
+var needNoProof = []error{
+	session.ErrUnavailable, session.ErrOverloaded, session.ErrLost, session.ErrDenied, session.ErrInvalid, session.ErrTooLarge, session.ErrFull,
+	agentlink.ErrNoGrant, agentlink.ErrNoCall, context.Canceled, context.DeadlineExceeded,
 }
 
 // hearsay is the error of a Failed that has no proof.
 func (k *call) hearsay() error {
 	err := agentlink.ErrorOf(k.answer.Failure)
-	if slices.ContainsFunc(needProof, func(claim error) bool { return errors.Is(err, claim) }) {
-		return fmt.Errorf("%w: the agent at %s has no proof of its answer (%s)", session.ErrUnavailable, k.conn.address(), err.Error())
+	if slices.ContainsFunc(needNoProof, func(refusal error) bool { return errors.Is(err, refusal) }) {
+		return err
 	}
-	return err
+	return fmt.Errorf("%w: the agent at %s has no proof of its answer (%s)", session.ErrUnavailable, k.conn.address(), err.Error())
+}
+
+// CheckTurn returns nil unless the job has run before the one ahead of it in a batch had ended. It then reports the agent.
+func (r *Request) CheckTurn(before *Request) error {
+	if !r.Passed(&before.Call) {
+		return nil
+	}
+	return session.Unknown(r.report(r.call, errors.New("it has run a job of a batch out of its turn")))
 }
 
 func (k *call) broken(why error) string {

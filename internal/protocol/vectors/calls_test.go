@@ -27,7 +27,9 @@ type callVector struct {
 	Nonce   hexed         `json:"nonce"`
 	Claims  []claimVector `json:"claims"`
 	Job     hexed         `json:"job,omitempty"`
+	Turn    hexed         `json:"turn,omitempty"`
 	Proof   hexed         `json:"proof"`
+	Before  *callVector   `json:"before,omitempty"` // the job ahead of it in its line
 	Commit  *commitVector `json:"commit,omitempty"`
 	Failure string        `json:"failure,omitempty"`
 	Shows   *shownVector  `json:"shows,omitempty"`
@@ -233,6 +235,9 @@ func (all *calls) add(name string, op wire.Op, proof ...clipped) *callVector {
 	v.Call = map[wire.Verb]string{wire.Acquire: "acquire", wire.Try: "try", wire.Get: "get", wire.Peek: "peek", wire.Apply: "apply"}[op.Verb]
 	if len(op.Terms) > 0 {
 		v.Job = op.Job[:]
+	}
+	if op.InTurn() {
+		v.Turn = encode(&op.Plan.Turn)
 	}
 	if op.Job == wire.CallOff {
 		v.Call = "calloff"
@@ -488,49 +493,16 @@ func (all *calls) ofMoments() {
 	all.add("the same, with its pin released", paying(30, payer, payee), near, far, clip(0, closing(b, nil))).answers(verify.Unproved)
 }
 
-func (v *callVector) sees(value string) {
-	v.Shows = &shownVector{Answer: wire.Done, Granted: []recordVector{{optional([]byte(value), value != ""), 3, 0}}}
-}
-
-func (all *calls) ofPeeks() {
-	peek := with(locking(wire.Peek, lock.Shared, payee), func(op *wire.Op) { op.Name = []byte(payee) })
-	old := with(peek, func(op *wire.Op) { op.Nonce[0]++ })
-	home, next := &wire.Ref{Session: stranger.Session, Op: 7}, &wire.Ref{Session: stranger.Session, Op: 8}
-	// Each is in the batch with that index.
-	seen := func(index uint64, value string, home *wire.Ref) clipped {
-		p := partOf(busy, sightItem(peek.Tag(), payee, value, home))
-		return clipped{under(showAt(0, p), func(h *wire.Header) { h.Rules, h.Shard, h.Index = 5, 1, index }).Place, p, []int{1}}
-	}
-	asked := func(shard uint16, nonce wire.Nonce, home *wire.Ref, a wire.Answer) clipped {
-		return clip(shard, echoOf(wire.Op{Verb: wire.IsOpen, Nonce: nonce, Across: &wire.Across{Home: *home}}, a))
-	}
-	pinned := seen(5, "100", home)
-	all.add("a peek", peek, seen(5, "100", nil)).sees("100")
-	all.add("a peek at no value", peek, seen(5, "", nil)).sees("")
-	all.add("a peek with no proof", peek).answers(verify.Unproved)
-	all.add("an old peek", peek, clip(1, sightItem(old.Tag(), payee, "90", nil))).fails("call")
-	all.add("a peek at another record", peek, clip(1, sightItem(new(with(peek, func(op *wire.Op) { op.Name = []byte(payer) })).Tag(), payer, "90", nil))).fails("call")
-	all.add("a peek in another shard", peek, clip(0, sightItem(peek.Tag(), payee, "90", nil))).fails("call")
-	all.add("a grant for a peek", peek, clip(1, granting(0, payee, lock.Read, lock.Shared), echoOf(peek, 0))).fails("call")
-	get := locking(wire.Get, lock.Shared, payee)
-	all.add("a peek for a Get", get, clip(1, sightItem(get.Tag(), payee, "90", nil), echoOf(get, 0))).fails("call")
-	all.add("a peek that is forbidden", peek, clip(1, echoOf(peek, wire.Forbidden))).answers(wire.Forbidden)
-	all.add("a peek at a pin", peek, pinned).answers(verify.Unproved)
-	all.add("the pin's home is open", peek, pinned, asked(0, peek.Nonce, home, wire.Busy)).sees("100")
-	all.add("the pin's home has ended", peek, pinned, asked(0, peek.Nonce, home, wire.NotOpen)).answers(verify.Unproved)
-	all.add("the pin's home was open before the call", peek, pinned, asked(0, old.Nonce, home, wire.Busy)).answers(verify.Unproved)
-	all.add("another request is open", peek, pinned, asked(0, peek.Nonce, next, wire.Busy)).answers(verify.Unproved)
-	all.add("another shard says that it is open", peek, pinned, asked(1, peek.Nonce, home, wire.Busy)).answers(verify.Unproved)
-	all.add("the pin is still there", peek, pinned, seen(6, "100", home)).answers(verify.Unproved)
-	all.add("the pin has gone", peek, pinned, seen(6, "125", nil)).sees("125")
-	all.add("another pin has taken its place", peek, pinned, seen(6, "125", next)).sees("125")
-	all.add("the same, with the sights swapped", peek, seen(6, "125", next), pinned).answers(verify.Unproved)
-}
-
 func (v *callVector) check() (*shownVector, error) {
 	f, call := files[v.Cluster], verify.Call{Op: v.op}
 	trust := verify.Trust{Then: slices.Repeat([]*cluster.File{f.OfSet(v.Then)}, 2), Now: slices.Repeat([]*cluster.File{f.OfSet(v.Now)}, 2), Certificates: &certificates}
 	answer, err := call.Check(&trust, v.Proof)
+	if v.Before != nil {
+		before := verify.Call{Op: v.Before.op}
+		if must(before.Check(&trust, v.Before.Proof)); call.Passed(&before) {
+			return nil, errTurn
+		}
+	}
 	writes := call.Result.Writes
 	if answer == wire.Done && v.Commit != nil {
 		writes = v.Commit.writes
@@ -561,6 +533,9 @@ func TestCalls(t *testing.T) {
 	all.ofJobs()
 	all.ofMoments()
 	all.ofPeeks()
+	all.ofChosenMemos()
+	all.ofBusyIDs()
+	all.ofTurns()
 	for _, v := range all {
 		shown, err := v.check()
 		expect(t, v.Name, err, v.Failure, shown, v.Shows)

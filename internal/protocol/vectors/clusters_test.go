@@ -20,7 +20,7 @@ var (
 	})
 	files = map[string]*cluster.File{
 		"main": x.File, "twin": twin, "newer": newer, "changed": changed.File, "retired": retired.File, "ousted": ousted.File,
-		"ruled": ruled, "raised": raised.File, "unknown": unknownFromStart,
+		"ruled": ruled, "rules 6": underSix, "raised": raised.File, "unknown": unknownFromStart,
 	}
 )
 
@@ -182,6 +182,7 @@ func TestClusters(t *testing.T) {
 	}
 	cases = append(cases,
 		valid("ruled", string(must(ruled.Marshal())), ruled),
+		valid("rules 6", text(underSix), underSix),
 		valid("raised", line(raised.File), raised.File),
 		valid("unknown", text(unknownFromStart), unknownFromStart),
 		vector{Name: "a later format", Text: strings.Replace(text(plain), `"format":1`, `"format":999,"quorum":1`, 1), Failure: "later"},

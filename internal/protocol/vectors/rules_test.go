@@ -17,6 +17,7 @@ const (
 
 var (
 	ruled            = amended(func(f *cluster.File) { f.Rules = 5 })
+	underSix         = amended(func(f *cluster.File) { f.Rules = 6 })
 	unknownFromStart = amended(func(f *cluster.File) { f.Rules = unknownRules })
 	// In version 2 the main cluster goes on to rules that the checker does not know.
 	raised      = x.Change(func(f *cluster.File) { f.Rules = unknownRules })

@@ -51,6 +51,7 @@ func must[T any](v T, err error) T {
 }
 
 var failures = map[string]error{
+	"turn":      errTurn,
 	"malformed": codec.ErrMalformed, "cluster": verify.ErrCluster, "chain": verify.ErrChain, "root": verify.ErrRoot,
 	"header": verify.ErrHeader, "certificate": verify.ErrCertificate, "value": verify.ErrValue,
 	"ticket": lock.ErrTicket, "passed-over": lock.ErrPassedOver, "conflict": lock.ErrConflict, "jumped": lock.ErrJumped,

@@ -35,6 +35,7 @@ type Call struct {
 
 	legs   []leg // ascending by shard
 	echoes []echo
+	shown  wire.Answer // what Check has returned
 }
 
 // Ticket has the entries that have granted and closed a claim. Each is unset until it has been shown.
@@ -61,6 +62,8 @@ type leg struct {
 	shard  uint16
 	claims []int // their places in the call
 	echo   *echo
+	// hasMemo is set if the echo's tag has the job's memo. Otherwise the agent chose the memo that the log compared with a used id's.
+	hasMemo bool
 }
 
 type echo struct {
@@ -72,7 +75,12 @@ type echo struct {
 
 // Check returns what a proof shows: Done, Unproved or a refusal. Done means that all is granted, that a Get's values are of one moment,
 // and that an Apply has written its Result. After a Behind, the same proof may be checked again. After any other error the agent has lied.
-func (c *Call) Check(t *Trust, proof []byte) (wire.Answer, error) {
+func (c *Call) Check(t *Trust, proof []byte) (_ wire.Answer, err error) {
+	c.shown, err = c.check(t, proof)
+	return c.shown, err
+}
+
+func (c *Call) check(t *Trust, proof []byte) (wire.Answer, error) {
 	if c.Verb == wire.Peek {
 		return c.checkPeek(t, proof)
 	} else if err := c.take(t, proof); err != nil {
@@ -235,6 +243,7 @@ func (c *Call) findRequests() {
 		l := &c.legs[n]
 		if !c.Spans() {
 			l.echo = c.echoOf(l.shard, &c.Op)
+			l.hasMemo = l.echo != nil && c.Verb == wire.Apply
 		}
 		if l.echo == nil && c.Job != wire.CallOff && !c.InTurn() { // only an Apply keeps its turn, or is told that its id may have been forgotten
 			l.echo = c.echoOf(l.shard, new(c.some(wire.Acquire, l.claims...)))
@@ -243,7 +252,7 @@ func (c *Call) findRequests() {
 	// A call-off that is told Forgotten goes on to save its id as unclear.
 	if c.Job == wire.CallOff && c.legs[0].echo == nil {
 		c.Plan = &wire.Plan{Changes: c.Plan.Changes, Memo: wire.Unclear}
-		c.legs[0].echo = c.echoOf(c.legs[0].shard, &c.Op)
+		c.legs[0].echo, c.legs[0].hasMemo = c.echoOf(c.legs[0].shard, &c.Op), true
 	}
 }
 
@@ -288,37 +297,6 @@ func (c *Call) takeEntry(s Seen) error {
 		return nil
 	}
 	return ErrNotThisCall
-}
-
-// An agent can bring other answers about at will, by its choice of verb, home or deadline, so they prove nothing.
-var (
-	answersOnIDs = []wire.Answer{wire.Spent, wire.Refused, wire.Reused, wire.CalledOff, wire.Failed, wire.TooOld, wire.Ahead}
-	refusals     = []wire.Answer{wire.Denied, wire.TooLarge, wire.Full, wire.Frozen, wire.Forbidden, wire.Expired, wire.NoRoomForID, wire.NeedsDate}
-)
-
-// refusal returns the answer of a look or a request that has been refused. One about an id comes first, as it does for a direct client.
-func (c *Call) refusal(f *cluster.File) wire.Answer {
-	for i, id := range c.Claims[:wire.IDs(c.Claims)] {
-		look := c.some(wire.Look, i)
-		if e := c.echoOf(f.ShardOf(id.Name), &look); e != nil && slices.Contains(answersOnIDs, e.answer) {
-			c.About = look.Claims
-			return e.answer
-		}
-	}
-	answer := Unproved
-	for _, l := range c.legs {
-		switch e := l.echo; {
-		case e == nil:
-		case slices.Contains(answersOnIDs, e.answer):
-			claims := c.some(c.Verb, l.claims...).Claims
-			c.About = claims[:wire.IDs(claims)]
-			return e.answer
-		case answer != Unproved:
-		case slices.Contains(refusals, e.answer), c.Verb == wire.Try && (e.answer == wire.Busy || e.answer == wire.Overloaded), c.InTurn() && e.answer == wire.Busy:
-			answer = e.answer
-		}
-	}
-	return answer
 }
 
 // commitRefusal returns the answer with which the lowest shard has refused its share of the writes.

@@ -1,10 +1,12 @@
 package verify
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/job"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -23,7 +25,8 @@ func Peek(f *cluster.File, b []byte) (*wire.PeekProof, error) {
 	return p, Certificate(f, p.Header.Shard, p.Header.Position(f.ID), &p.Certificate)
 }
 
-// checkPeek is Check for a Peek. The proof's last sight counts, unless its pin's home may have decided before the call began.
+// checkPeek is Check for a Peek. The sight with the highest version counts, unless its pin's home may have decided before the call began.
+// The agent chooses the order of the sights, and the batches that they are shown in, so neither says which is the later.
 func (c *Call) checkPeek(t *Trust, proof []byte) (wire.Answer, error) {
 	sights, err := c.leaves(t, proof)
 	if err != nil {
@@ -36,8 +39,11 @@ func (c *Call) checkPeek(t *Trust, proof []byte) (wire.Answer, error) {
 		}
 	}
 	if len(sights) > 0 {
-		if last := sights[len(sights)-1]; c.stands(last, sights) {
-			c.Sight, c.Sighted = last.Sight(), last
+		slices.SortStableFunc(sights, func(a, b Seen) int {
+			return cmp.Compare(a.Sight().Version%job.Unwritten(0), b.Sight().Version%job.Unwritten(0))
+		})
+		if newest := sights[len(sights)-1]; c.stands(newest, sights) {
+			c.Sight, c.Sighted = newest.Sight(), newest
 			return wire.Done, nil
 		}
 	}
@@ -49,13 +55,12 @@ func (c *Call) checkPeek(t *Trust, proof []byte) (wire.Answer, error) {
 	return Unproved, nil
 }
 
+// stands reports whether the newest sight is no older than the call. Of two sights with different pins, the later one is not.
 func (c *Call) stands(s Seen, all []Seen) bool {
 	sight := s.Sight()
 	if sight.Home == nil {
 		return true
 	}
 	e := c.echoOf(sight.Home.Shard, &wire.Op{Verb: wire.IsOpen, Nonce: c.Nonce, Across: &wire.Across{Home: *sight.Home}})
-	return e != nil && e.answer == wire.Busy || slices.ContainsFunc(all, func(earlier Seen) bool {
-		return earlier.Place.Header.Index < s.Place.Header.Index && sight.Outlasts(new(earlier.Sight()))
-	})
+	return e != nil && e.answer == wire.Busy || slices.ContainsFunc(all, func(other Seen) bool { return sight.Outlasts(new(other.Sight())) })
 }

@@ -114,3 +114,7 @@ func Show(d *Delivery, parts []*Part, i int, opener Opener) Shown {
 func placeOf(d *Delivery, parts []*Part, opener Opener) Place {
 	return Place{opener, parts[0].Stamp, Hops(parts[1:]), d.Path, d.Header, d.Certificate}
 }
+
+// MayBeLater reports whether the certificate can be from long after the part, which is then in the header's batch or any earlier one.
+// Whoever holds a proof can add hops to it, so they date nothing.
+func (p *Place) MayBeLater() bool { return len(p.Later) > 0 || p.Certificate.Epoch != p.Header.Epoch }

@@ -186,3 +186,9 @@ const (
 	// Posts adds Open and an Apply's Post, and lets any other shard be a pin's home. Before it, only a lower one could.
 	Posts Feature = 5
 )
+
+// The features of rules 6.
+const (
+	// BusyShowsLooks has an agent show a look at each id beside a try that is busy. A worker believes no busy without them.
+	BusyShowsLooks Feature = 6
+)

@@ -61,5 +61,6 @@ function checkShown(cluster: Cluster, shown: ReturnType<typeof readShown>): Prov
     shard: header.shard,
     epoch: String(header.epoch),
     batch: String(header.index),
+    orEarlier: shown.later.length > 0 || certificate.epoch !== header.epoch,
   };
 }

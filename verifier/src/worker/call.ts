@@ -26,10 +26,14 @@ import { answerOfUsedID, answers, type Found, type Result, runPlan, unwritten } 
 import type { Trust } from "./trust.js";
 
 const [released, written, read] = [4, 5, 7];
-// An agent can bring other answers about at will, so they prove nothing.
-const aboutIDs = [8, 9, 10, 14, 15, 16, 17];
+// An answer counts only if all that decides it is in the echo's tag. An agent can bring any other about at will.
+const ended = [8, 9, 14, 15];
+const onDates = [16, 17];
+const aboutIDs = [...ended, 10, ...onDates];
 const refusals = [4, 12, 13, 19, 21, 22, 23, 24];
 const busy = [2, 5];
+/** From these rules on, an agent shows a look at each id beside a try that is busy. */
+const busyShowsLooks = 6;
 
 /** A claim, with the entries that have granted and closed it. */
 type Ticket = Claim & { at: number; grant?: Seen; end?: Seen };
@@ -44,6 +48,9 @@ export class Checked {
   readonly #legs: Leg[] = [];
   #echoes: Echo[] | undefined;
   #sight: Sight | undefined;
+  /** Whether the tag of its only leg's echo has the memo. */
+  #hasMemo = false;
+  #answer: number = answers.unproved;
 
   constructor(
     private readonly trust: Trust,
@@ -77,6 +84,24 @@ export class Checked {
 
   /** Returns done, unproved or a refusal. Done means that all is granted, and that an Apply has its result. */
   check(then: readonly Cluster[], proof: Buffer): number {
+    this.#answer = this.#check(then, proof);
+    return this.#answer;
+  }
+
+  /**
+   * Whether a job has run though the one before it in its line had not ended. Both must have been checked.
+   * A session's operations run in the order of their numbers, and only a job that ends at once gives the turn on.
+   */
+  passed(before: Checked): boolean {
+    const [own, earlier, id] = [this.#legs[0]?.echo, before.#legs[0]?.echo, before.#tickets[0]?.grant];
+    if (!this.inTurn || !this.form.turn?.readUInt32BE(8) || own?.answer !== 0) return false;
+    const inOrder = earlier?.shard === own.shard && earlier.session === own.session && earlier.op < own.op;
+    const atOnce = !id || id.item.kind === read || id.item.kind === applied;
+    const hasEnded = before.#answer === answers.done ? before.result.writes.size > 0 : ended.includes(before.#answer);
+    return !(inOrder && atOnce && hasEnded);
+  }
+
+  #check(then: readonly Cluster[], proof: Buffer): number {
     if (this.form.peek) return this.#checkPeek(then, proof);
     this.#take(then, proof);
     const used = this.#tickets.find((t) => isID(t) && t.grant && shows(t.grant.item).version > 0n);
@@ -175,7 +200,7 @@ export class Checked {
     return Buffer.concat([encoded, ...rest, path, place, certified]);
   }
 
-  /** The last sight counts, unless its pin's home may have decided before the call began. */
+  /** The sight with the highest version counts, unless its pin's home may have decided before the call began. */
   #checkPeek(then: readonly Cluster[], proof: Buffer): number {
     const { echoes, sights, entries } = certified(this.trust, then, proof);
     const tagFor = (kind: number, asked: Buffer) => sha256(Buffer.of(kind), this.nonce, asked).subarray(0, 16);
@@ -183,11 +208,11 @@ export class Checked {
     const own = entries.length === 0 && sights.every((sight) => sight.shard === shard && sight.tag.equals(tag));
     must(own, "call", "it has an item that the call did not ask for");
     this.#echoes = echoes;
-    const last = sights.at(-1);
-    const stands = ({ home, index }: Sight) =>
+    const last = sights.sort((a, b) => Number((a.version % unwritten) - (b.version % unwritten))).at(-1);
+    const stands = ({ home }: Sight) =>
       !home ||
       this.#echo(home.readUInt16BE(), tagFor(6, home))?.answer === busy[0] ||
-      sights.some((earlier) => earlier.index < index && !earlier.home?.equals(home));
+      sights.some((other) => !other.home?.equals(home)); // the later of two pins came after the call began
     if (last && stands(last)) {
       this.#sight = last;
       return answers.done;
@@ -217,6 +242,7 @@ export class Checked {
     for (const leg of this.#legs) {
       const plan = applies && !this.spansShards && [int(2, claims.length), ...claims.map(encodeChange), memo];
       leg.echo = plan ? this.#echo(leg.shard, tagOf(2, this.nonce, claims, plan, turn)) : undefined;
+      this.#hasMemo = leg.echo !== undefined;
       // An Apply may run as an acquire and a commit, but would then keep no turn, nor be told "forgotten".
       if (job !== calledOff && !this.inTurn) leg.echo ??= this.#echo(leg.shard, tagOf(1, this.nonce, leg.tickets));
     }
@@ -247,9 +273,16 @@ export class Checked {
     const look = (id: Claim) => this.#echo(this.#cluster.shardOf(id.name), tagOf(3, this.nonce, [id], [job]));
     const looks = this.#tickets.filter(isID).map((id) => look(id)?.answer ?? 0);
     const legs = this.#legs.map((leg) => leg.echo?.answer ?? 0);
-    const isBusy = (answer: number) => (noWait && busy.includes(answer)) || (this.inTurn && answer === busy[0]);
-    const refusal = legs.find((answer) => refusals.includes(answer) || isBusy(answer));
-    return [...looks, ...legs].find((answer) => aboutIDs.includes(answer)) ?? refusal ?? answers.unproved;
+    // A try that is busy says that its ids are unused, and the agent could leave out a look that says otherwise.
+    const mayBeBusy =
+      noWait && (looks.every((answer) => answer === answers.done) || this.#cluster.rules < busyShowsLooks);
+    const isBusy = (answer: number) => (mayBeBusy && busy.includes(answer)) || (this.inTurn && answer === busy[0]);
+    return (
+      looks.find((answer) => aboutIDs.includes(answer)) ??
+      legs.find((answer) => (this.#hasMemo ? aboutIDs : onDates).includes(answer)) ??
+      legs.find((answer) => refusals.includes(answer) || isBusy(answer)) ??
+      answers.unproved
+    );
   }
 
   /** Across shards, a Get or an Apply that only reads some record must have held all its locks at one moment. */

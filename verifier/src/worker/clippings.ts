@@ -17,11 +17,13 @@ interface Owned {
 }
 
 export interface Echo extends Owned {
+  session: string;
+  op: bigint;
   answer: number;
   tag: Buffer;
 }
 
-export type Sight = ReturnType<typeof readSight> & Shown & { shard: number; index: bigint };
+export type Sight = ReturnType<typeof readSight> & Shown & { shard: number };
 
 /** A certified entry, and for a grant the record as that found it. */
 export interface Seen extends Owned, Shown {
@@ -122,9 +124,8 @@ export function certified(trust: Trust, then: readonly Cluster[], proof: Buffer)
     trust.check(then, batch);
     for (const { echo, sight, item, content, encoded, path } of leaves) {
       const request = `${shard} ${(echo ?? item)?.op} ${session}`;
-      if (echo) echoes.push({ shard, request, answer: echo.answer, tag: echo.tag });
-      if (sight)
-        sights.push({ ...sight, shard, index: batch.header.index, encoded, path, place: place.encoded, batch });
+      if (echo) echoes.push({ shard, request, session, op: echo.op, answer: echo.answer, tag: echo.tag });
+      if (sight) sights.push({ ...sight, shard, encoded, path, place: place.encoded, batch });
       if (item) entries.push({ shard, request, item, content, encoded, path, place: place.encoded, batch });
     }
   }

@@ -6,6 +6,7 @@ import static lockledger.checks.Refusal.must;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +24,8 @@ public final class Checked {
   /** The log's answers. */
   public static final int UNPROVED = 0, DONE = 1, SPENT = 8, REFUSED = 9, REUSED = 10, TOO_LARGE = 12;
   public static final int CALLED_OFF = 14, FAILED = 15, TOO_OLD = 16;
-  // An agent can bring other answers about at will, so they prove nothing.
+  // An answer counts only if all that decides it is in the echo's tag. An agent can bring any other about at will.
+  private static final Set<Integer> ENDED = Set.of(8, 9, 14, 15), ON_DATES = Set.of(16, 17);
   private static final Set<Integer> ABOUT_IDS = Set.of(8, 9, 10, 14, 15, 16, 17);
   private static final Set<Integer> REFUSALS = Set.of(4, 12, 13, 19, 21, 22, 23, 24), BUSY = Set.of(2, 5);
 
@@ -43,6 +45,9 @@ public final class Checked {
   private Map<Integer, Bytes> saved = new HashMap<>();
 
   private Bytes turn = Bytes.EMPTY;
+  /** Whether the tag of its only leg's echo has the memo. */
+  private boolean hasMemo;
+  private int shown;
 
   public Checked(Trust trust, Form form, Bytes nonce) {
     this.trust = trust;
@@ -79,6 +84,25 @@ public final class Checked {
    * After a Refusal that is `behind`, the same proof may be checked again.
    */
   public synchronized int check(List<Cluster> then, Bytes proof) {
+    shown = answerOf(then, proof);
+    return shown;
+  }
+
+  /**
+   * Whether a job has run though the one before it in its line had not ended. Both must have been checked. A session's
+   * operations run in the order of their numbers, and only a job that ends at once gives the turn on.
+   */
+  public synchronized boolean passed(Checked before) {
+    Echo own = requests.get(legs.firstKey()), earlier = before.requests.get(before.legs.firstKey());
+    if (turn.size() == 0 || turn.slice(8, 12).equals(Bytes.zeros(4)) || own == null || own.answer() != 0) {
+      return false;
+    }
+    boolean atOnce = before.grants[0] == null || before.grants[0].entry().passes();
+    boolean ended = before.shown == DONE ? !before.plan.writes.isEmpty() : ENDED.contains(before.shown);
+    return !(earlier != null && earlier.request().precedes(own.request()) && atOnce && ended);
+  }
+
+  private int answerOf(List<Cluster> then, Bytes proof) {
     if (form.kind == Form.Kind.PEEK) {
       return checkPeek(new Clippings(trust, then, proof));
     }
@@ -184,7 +208,7 @@ public final class Checked {
     return join(seen.item(), rest, seen.path(), seen.place().encoded(), batch);
   }
 
-  /** The last sight counts, unless its pin's home may have decided before the call began. */
+  /** The sight with the highest version counts, unless its pin's home may have decided before the call began. */
   private int checkPeek(Clippings clippings) {
     int shard = legs.firstKey();
     Bytes tag = Bytes.hash(number(1, 5), nonce, claims.get(0).name().counted(4)).slice(0, 16);
@@ -192,6 +216,7 @@ public final class Checked {
     boolean own = sights.stream().allMatch(s -> s.header().shard() == shard && s.tag().equals(tag));
     must(own && clippings.entries.isEmpty(), "call", "it has an item that the call did not ask for");
     echoes.addAll(clippings.echoes);
+    sights.sort(Comparator.comparingLong(s -> s.version() % Plan.UNWRITTEN));
     if (!sights.isEmpty() && stands(sights.get(sights.size() - 1), sights)) {
       sight = sights.get(sights.size() - 1);
       return DONE;
@@ -206,8 +231,8 @@ public final class Checked {
       return true;
     }
     Echo isOpen = echo((int) new Reader(home).number(2), Bytes.hash(number(1, 6), nonce, home).slice(0, 16));
-    return isOpen != null && isOpen.answer() == 2
-        || all.stream().anyMatch(s -> s.header().index() < last.header().index() && !s.home().equals(home));
+    // The later of two pins came after the call began.
+    return isOpen != null && isOpen.answer() == 2 || all.stream().anyMatch(other -> !other.home().equals(home));
   }
 
   private void take(List<Cluster> then, Bytes proof) {
@@ -231,6 +256,7 @@ public final class Checked {
       if (form.kind == Form.Kind.APPLY && !spansShards()) {
         Bytes asked = join(number(2, claims.size()), Form.changes(claims), memo);
         echo = echo(shard, Form.tag(2, nonce, claims, asked, turn));
+        hasMemo = echo != null;
       }
       // An Apply may run as an acquire and a commit, but would then keep no turn, nor be told "forgotten".
       if (echo == null && !form.job.equals(Form.CALLED_OFF) && turn.size() == 0) {
@@ -285,16 +311,19 @@ public final class Checked {
   }
 
   private int refusal() {
-    var asked = new ArrayList<Echo>();
-    for (Claim id : claims.stream().filter(Claim::isId).toList()) {
-      asked.add(echo(cluster.shardOf(id.name()), Form.tag(3, nonce, List.of(id), form.job)));
-    }
-    List<Echo> ofLegs = legs.keySet().stream().map(requests::get).filter(Objects::nonNull).toList();
-    asked.addAll(ofLegs);
-    var aboutIds = asked.stream().filter(Objects::nonNull).map(Echo::answer).filter(ABOUT_IDS::contains);
-    var busy = form.kind == Form.Kind.TRY ? BUSY : turn.size() > 0 ? List.of(2) : List.of();
-    var refusals = ofLegs.stream().map(Echo::answer).filter(a -> REFUSALS.contains(a) || busy.contains(a));
-    return aboutIds.findFirst().or(refusals::findFirst).orElse(UNPROVED);
+    List<Integer> looks = claims.stream()
+        .filter(Claim::isId)
+        .map(id -> echo(cluster.shardOf(id.name()), Form.tag(3, nonce, List.of(id), form.job)))
+        .map(echo -> echo == null ? UNPROVED : echo.answer())
+        .toList();
+    List<Integer> ofLegs = legs.keySet().stream().map(requests::get).filter(Objects::nonNull).map(Echo::answer).toList();
+    // A try that is busy says that its ids are unused, and the agent could leave out a look that says otherwise.
+    boolean unused = looks.stream().allMatch(answer -> answer == DONE) || !cluster.busyShowsLooks();
+    var busy = form.kind == Form.Kind.TRY && unused ? BUSY : turn.size() > 0 ? List.of(2) : List.of();
+    return looks.stream().filter(ABOUT_IDS::contains).findFirst()
+        .or(ofLegs.stream().filter((hasMemo ? ABOUT_IDS : ON_DATES)::contains)::findFirst)
+        .or(ofLegs.stream().filter(answer -> REFUSALS.contains(answer) || busy.contains(answer))::findFirst)
+        .orElse(UNPROVED);
   }
 
   /** Across shards, a Get or an Apply that only reads some record must have held all its locks at one moment, unless it is refused. */

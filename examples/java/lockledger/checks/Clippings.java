@@ -12,7 +12,11 @@ import java.util.List;
 final class Clippings {
   private static final int MAX_LEAVES = 49_152, HOP_SIZE = 133 + 32;
 
-  record Request(int shard, Bytes session, long op) {}
+  record Request(int shard, Bytes session, long op) {
+    boolean precedes(Request other) {
+      return shard == other.shard && session.equals(other.session) && Long.compareUnsigned(op, other.op) < 0;
+    }
+  }
 
   record Echo(Request request, int answer, Bytes tag) {}
 

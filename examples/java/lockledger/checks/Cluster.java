@@ -144,4 +144,9 @@ public final class Cluster {
     }
     return number(8, sum);
   }
+
+  /** Whether an agent shows a look at each id beside a try that is busy, as it does from rules 6 on. */
+  boolean busyShowsLooks() {
+    return rules >= 6;
+  }
 }

@@ -75,14 +75,30 @@ final class VectorsTest {
     System.out.println("ok vectors");
   }
 
-  private static void checkCall(Json v) {
+  private static Checked begin(Json v) {
     Cluster cluster = CLUSTERS.get(v.get("cluster").text());
     var kind = Form.Kind.valueOf(v.get("call").text().replace("calloff", "apply").toUpperCase(Locale.ROOT));
     var form = new Form(kind, v.get("claims").items().stream().map(VectorsTest::claimOf).toList());
     expect(v, v.has("job") ? v.get("job").hex() : Bytes.EMPTY, form.job);
-    List<Cluster> then = filesOf(cluster, v.get("then").number());
     var checked = new Checked(new Trust(filesOf(cluster, v.get("now").number())), form, v.get("nonce").hex());
+    if (v.has("turn")) {
+      checked.takeTurn(v.get("turn").hex());
+    }
+    return checked;
+  }
+
+  private static void checkCall(Json v) {
+    Checked checked = begin(v);
+    List<Cluster> then = filesOf(CLUSTERS.get(v.get("cluster").text()), v.get("then").number());
     long answer = checked.check(then, v.get("proof").hex());
+    if (v.has("before")) {
+      Checked before = begin(v.get("before"));
+      before.check(then, v.get("before").get("proof").hex());
+      if (checked.passed(before)) {
+        expect(v, v.has("failure") ? v.get("failure").text() : "no failure", "turn");
+        return;
+      }
+    }
     if (v.has("commit")) {
       var writes = new HashMap<Integer, Bytes>();
       for (Json write : v.get("commit").get("writes").items()) {

@@ -9,8 +9,10 @@ from .plan import DONE, TOO_LARGE, TOO_OLD, UNPROVED, UNWRITTEN, Found, Result, 
 from .signatures import verifies
 from .trust import Trust
 
-# An agent can bring other answers about at will, so they prove nothing.
-_ABOUT_IDS, _REFUSALS, _BUSY = (8, 9, 10, 14, 15, 16, 17), (4, 12, 13, 19, 21, 22, 23, 24), (2, 5)
+# An answer counts only if all that decides it is in the echo's tag. An agent can bring any other about at will.
+_ENDED, _ON_DATES, _REFUSALS, _BUSY = (8, 9, 14, 15), (16, 17), (4, 12, 13, 19, 21, 22, 23, 24), (2, 5)
+_ABOUT_IDS = (*_ENDED, 10, *_ON_DATES)
+_BUSY_SHOWS_LOOKS = 6  # the first rules under which it does
 
 
 class Checked:
@@ -27,6 +29,8 @@ class Checked:
         for at, claim in enumerate(form.claims):
             self._legs.setdefault(trust.files[0].shard_of(claim.name), []).append(at)
         self._requests: dict[int, Echo | None] = {}  # each leg's echo, lowest shard first
+        self._has_memo = False  # in that echo's tag
+        self._shown = UNPROVED
 
     def spans_shards(self) -> bool:
         """Reports whether it has several legs."""
@@ -38,6 +42,23 @@ class Checked:
 
     def check(self, then: list[Cluster], proof: bytes) -> int:
         """Returns DONE, UNPROVED or a refusal. DONE means that all is granted, and that an Apply has its result."""
+        self._shown = self._check(then, proof)
+        return self._shown
+
+    def passed(self, before: "Checked") -> bool:
+        """Reports whether a job has run though the one before it in its line had not ended. Both must be checked.
+
+        A session's operations run in the order of their numbers, and only a job that ends at once gives the turn on.
+        """
+        own, earlier = self._requests[min(self._legs)], before._requests[min(before._legs)]
+        if not self.in_turn() or not any(self.form.turn[8:]) or not own or own.answer != 0:
+            return False
+        in_order = earlier and earlier.request[:2] == own.request[:2] and earlier.request[2] < own.request[2]
+        waited = 0 in before._grants and before._grants[0].entry.kind not in (READ, APPLIED)
+        ended = before._shown in _ENDED or before._shown == DONE and before.result.writes
+        return waited or not (in_order and ended)
+
+    def _check(self, then: list[Cluster], proof: bytes) -> int:
         if self.form.peek:
             return self._check_peek(then, proof)
         self._take(then, proof)
@@ -105,15 +126,15 @@ class Checked:
         return Found(grant.before.version or UNWRITTEN + grant.before.floor, grant.ticket, grant.value)
 
     def _check_peek(self, then: list[Cluster], proof: bytes) -> int:
-        """The last sight counts, unless its pin's home may have decided before the call began."""
+        """The sight with the highest version counts, unless its pin's home may have decided before the call began."""
         self._echoes, sights, entries = certified(self._trust, then, proof)
         shard, tag = min(self._legs), hash_of(b"\5", self.nonce, counted(self.form.claims[0].name))[:16]
         own = not entries and all((sight.header.shard, sight.tag) == (shard, tag) for sight in sights)
         must(own, "call", "it has an item that the call did not ask for")
         if sights:
-            last = sights[-1]
+            last = max(reversed(sights), key=lambda sight: sight.version % UNWRITTEN)
             is_open = self._echo(int.from_bytes(last.home[:2], "big"), hash_of(b"\6", self.nonce, last.home)[:16])
-            is_new = any(s.header.batch < last.header.batch and s.home != last.home for s in sights)
+            is_new = any(other.home != last.home for other in sights)  # the later of two pins came after the call began
             if not last.home or is_new or is_open and is_open.answer == _BUSY[0]:
                 self._sight = last
                 return DONE
@@ -141,6 +162,7 @@ class Checked:
             if form.applies and not self.spans_shards():
                 plan = number(2, len(claims)) + encode_changes(claims) + form.memo
                 echo = self._echo(shard, tag_of(2, self.nonce, claims, plan, form.turn))
+                self._has_memo = echo is not None
             # An Apply may run as an acquire and a commit, but would then keep no turn, nor be told "forgotten".
             if not echo and form.job != forms.CALLED_OFF and not self.in_turn():
                 echo = self._echo(shard, tag_of(1, self.nonce, claims))
@@ -172,8 +194,11 @@ class Checked:
         ids = [claim for claim in form.claims if claim.issued is not None]
         looks = [self._echo(shard_of(claim.name), tag_of(3, self.nonce, [claim], form.job)) for claim in ids]
         legs = [echo.answer for echo in self._requests.values() if echo]
-        about_ids = [answer for answer in [echo.answer for echo in looks if echo] + legs if answer in _ABOUT_IDS]
-        busy = _BUSY if form.no_wait else _BUSY[:1] if self.in_turn() else ()
+        about_ids = [echo.answer for echo in looks if echo and echo.answer in _ABOUT_IDS]
+        about_ids += [answer for answer in legs if answer in (_ABOUT_IDS if self._has_memo else _ON_DATES)]
+        # A try that is busy says that its ids are unused, and the agent could leave out a look that says otherwise.
+        unused = all(echo and echo.answer == DONE for echo in looks) or self._trust.files[0].rules < _BUSY_SHOWS_LOOKS
+        busy = _BUSY if form.no_wait and unused else _BUSY[:1] if self.in_turn() else ()
         refusals = [answer for answer in legs if answer in _REFUSALS or answer in busy]
         return (about_ids + refusals + [UNPROVED])[0]
 
