@@ -88,11 +88,14 @@ func (c *Client) Statement(ctx context.Context, name string, from, to time.Time)
 //
 // It gives [ErrNoJob] if the book has no such job from before the call, which is also [ErrGap] if it lacks some of the log.
 // That is its keeper's word, so never use it to decide whether a job may run: repeat the job with its id.
+//
+// A forgotten id can be used again, so it gives [ErrUnavailable] if the book has yet to reach the call, even for an old job.
+// If the book lacks log from after the last use that it has, it returns that use together with [ErrGap].
 // A confined key may ask only for its own ids, and gets only the writes that it may read.
 func (c *Client) Job(ctx context.Context, id string) (job Job, _ error) {
 	err := c.readChanges(ctx, func(ctx context.Context) error {
 		uses, err := c.book().WholeJobs(ctx, id)
-		if err != nil {
+		if len(uses) == 0 {
 			return err
 		}
 		all := make([]Job, len(uses))
@@ -105,7 +108,7 @@ func (c *Client) Job(ctx context.Context, id string) (job Job, _ error) {
 		if job = all[len(all)-1]; len(all) > 1 {
 			job.Earlier = all[:len(all)-1]
 		}
-		return nil
+		return err
 	})
 	return job, err
 }

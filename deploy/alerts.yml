@@ -260,3 +260,20 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: Workers of the agent on {{ $labels.instance }} keep dying or hanging while they hold locks.
+
+  # These are silent unless an archive has --book or --size.
+  - name: lockledger-books
+    rules:
+      - alert: BookBehind
+        expr: lockledger_archive_book_lag_seconds > 300
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: The book on {{ $labels.instance }} lacks log of shard {{ $labels.shard }}. Statements and jobs fail, and the archive drops no log from there on.
+
+      - alert: ArchiveOverItsSize
+        expr: sum by (instance) (lockledger_archive_bytes) > max by (instance) (lockledger_archive_size_limit_bytes)
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: The archive on {{ $labels.instance }} is larger than its --size, since its book has yet to read the log or the size is too small.

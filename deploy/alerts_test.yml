@@ -129,6 +129,24 @@ tests:
         expr: count by (alertname) (ALERTS{alertname="ArchiveBehind", alertstate="firing"})
         exp_samples: [{labels: '{alertname="ArchiveBehind"}', value: 1}]
 
+  - name: the book stops at 5m, the archive passes its size at 15m, and both are mended at 20m
+    interval: 1m
+    input_series:
+      - {series: 'lockledger_archive_book_lag_seconds{instance="a",shard="0"}', values: 0 30 0 30 0 30+60x14 0x5}
+      - {series: 'lockledger_archive_bytes{instance="a",shard="0"}', values: 400x14 600x4 400x5}
+      - {series: 'lockledger_archive_bytes{instance="a",shard="1"}', values: 450x25}
+      - {series: 'lockledger_archive_size_limit_bytes{instance="a"}', values: 1000x25}
+      - {series: 'lockledger_archive_bytes{instance="b",shard="0"}', values: 5000x25}
+    promql_expr_test:
+      - {eval_time: 8m, expr: 'ALERTS{alertname=~"BookBehind|ArchiveOverItsSize"}', exp_samples: []}
+      - eval_time: 12m
+        expr: count by (alertname, instance) (ALERTS{alertname=~"BookBehind|ArchiveOverItsSize", alertstate="firing"})
+        exp_samples: [{labels: '{alertname="BookBehind",instance="a"}', value: 1}]
+      - eval_time: 17m
+        expr: count by (instance) (ALERTS{alertname="ArchiveOverItsSize", alertstate="firing"})
+        exp_samples: [{labels: '{instance="a"}', value: 1}]
+      - {eval_time: 22m, expr: 'ALERTS{alertname=~"BookBehind|ArchiveOverItsSize"}', exp_samples: []}
+
   - name: the archive is away for two hours, and returns with a second gap
     interval: 1m
     input_series:

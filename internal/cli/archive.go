@@ -37,7 +37,7 @@ type archiveCommand struct {
 	Dir       string        `required:"" placeholder:"DIR" help:"The archive, or a new or empty directory."`
 	Keep      time.Duration `placeholder:"2160h" help:"Drop log that is older than this. By default none is dropped."`
 	Size      byteSize      `placeholder:"500GB" help:"Drop the oldest log to stay near this size."`
-	Book      bool          `help:"Also keep a book of every commit with its proof, so that statement and job are quick. It takes the memory for all shards."`
+	Book      bool          `help:"Also keep a book of every commit with its proof, so that statement and job are quick. It takes the memory for all shards. Log is kept beyond --keep and --size until it is booked."`
 	KeepBook  time.Duration `placeholder:"87600h" help:"Drop what the book has that is older than this. By default none is dropped, and --keep and --size do not apply to it."`
 	Listen    string        `placeholder:"ADDR" help:"With --book: answer enrolled keys from it over TLS here, each within its prefixes: 0.0.0.0:7420."`
 	ReplyTime time.Duration `placeholder:"20ms" help:"Count each hour's late replies against this time, so that a claim only adds them up. It takes the memory for all shards."`
@@ -66,26 +66,42 @@ func (c *archiveCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer keeper.Close()
+	var pages *book.Keeper
+	if c.Book {
+		pages = &book.Keeper{Log: keeper, Keep: c.KeepBook, Logger: log}
+	}
 	if c.Admin != "" {
 		listener, err := new(net.ListenConfig).Listen(ctx, "tcp", c.Admin)
 		if err != nil {
 			return fmt.Errorf("--admin: %w", err)
 		}
-		registry, mux := prometheus.NewRegistry(), http.NewServeMux()
-		registry.MustRegister(keeper.Archive)
-		mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 8}))
+		mux := http.NewServeMux()
+		mux.Handle("GET /metrics", promhttp.HandlerFor(c.metrics(keeper, pages), promhttp.HandlerOpts{MaxRequestsInFlight: 8}))
 		server := &http.Server{Handler: mux, ReadHeaderTimeout: 5 * time.Second, IdleTimeout: 2 * time.Minute}
 		defer server.Close()
 		go func() { _ = server.Serve(listener) }()
 		log.Info("serving the archive's metrics", "address", listener.Addr().String())
 	}
-	return c.follow(ctx, keeper, member, log)
+	return c.follow(ctx, keeper, pages, member, log)
+}
+
+func (c *archiveCommand) metrics(keeper *archive.Keeper, pages *book.Keeper) *prometheus.Registry {
+	registry := prometheus.NewRegistry()
+	if registry.MustRegister(keeper.Archive); pages != nil {
+		registry.MustRegister(pages)
+	}
+	if c.Size > 0 {
+		size := prometheus.NewGauge(prometheus.GaugeOpts{Name: "lockledger_archive_size_limit_bytes", Help: "What --size allows the log of all shards."})
+		size.Set(float64(c.Size))
+		registry.MustRegister(size)
+	}
+	return registry
 }
 
 // Once the log has been saved, the book has this long to take it in. The rest is booked at the next start.
 const lastPagesWithin = 5 * time.Second
 
-func (c *archiveCommand) follow(ctx context.Context, keeper *archive.Keeper, member *cluster.Member, log *slog.Logger) error {
+func (c *archiveCommand) follow(ctx context.Context, keeper *archive.Keeper, pages *book.Keeper, member *cluster.Member, log *slog.Logger) error {
 	var listener net.Listener
 	if c.Listen != "" {
 		var err error
@@ -103,14 +119,15 @@ func (c *archiveCommand) follow(ctx context.Context, keeper *archive.Keeper, mem
 	writing, stopWriting := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopWriting()
 	saved := make(chan struct{})
-	if c.Book {
-		pages := &book.Keeper{Log: keeper, Keep: c.KeepBook, Logger: log}
+	limits := archive.Limits{Keep: c.Keep, Size: int64(c.Size)}
+	if pages != nil {
+		limits.Needs = pages.Needs
 		readers.Go(func() error { return pages.Run(writing, saved) })
 		if listener != nil {
 			readers.Go(func() error { return (&book.Server{Keeper: pages, Member: member}).Serve(reading, listener) })
 		}
 	}
-	err := keeper.Follow(ctx, member, archive.Limits{Keep: c.Keep, Size: int64(c.Size)}, log)
+	err := keeper.Follow(ctx, member, limits, log)
 	stopReading()
 	close(saved)
 	defer time.AfterFunc(lastPagesWithin, stopWriting).Stop()

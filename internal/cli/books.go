@@ -73,19 +73,14 @@ func (f BookFlags) past(ctx context.Context) (_ past, online bool, err error) {
 	return localPast{&book.Reader{Archive: kept, Member: member}}, member != nil, err
 }
 
-// localPast shows its progress, and waits for a running archive unless the witnesses can be asked.
+// localPast shows its progress.
 type localPast struct{ *book.Reader }
 
 func (p localPast) File() *cluster.File { return p.Archive.File() }
 
 func (p localPast) Statement(ctx context.Context, q books.Question, each func(*books.Line) error) (*books.Reach, error) {
 	defer showBar("replaying the log", p.Progress)()
-	if until := time.Now().UnixNano(); p.Member == nil {
-		if q.To != 0 && q.To < until-int64(time.Minute) { // a transfer from just before the end may be written well after it
-			until = q.To + int64(time.Minute)
-		}
-		p.Archive.Await(ctx, instantOf(until))
-	}
+	p.CatchUp(ctx, q.Period)
 	reach, err := p.Reader.Statement(ctx, q, each)
 	if err == nil {
 		p.Forget()
@@ -95,11 +90,8 @@ func (p localPast) Statement(ctx context.Context, q books.Question, each func(*b
 
 func (p localPast) Jobs(ctx context.Context, id string, proved bool) ([]books.Job, *books.Reach, error) {
 	defer showBar("replaying the log", p.Progress)()
-	asked := time.Now()
+	p.CatchUp(ctx, books.Period{})
 	jobs, reach, err := p.Reader.Jobs(ctx, id, proved)
-	if err == nil && p.Member == nil && (len(jobs) == 0 || jobs[len(jobs)-1].Spent.Partial) && p.Archive.Await(ctx, asked) {
-		jobs, reach, err = p.Reader.Jobs(ctx, id, proved)
-	}
 	if err == nil {
 		p.Forget()
 	}
@@ -116,8 +108,20 @@ func describeReach(r *books.Reach) string {
 	return fmt.Sprintf("The log of shard %d was read up to batch %d, which reaches %s UTC", r.Shard, r.Mark.Batch, instantOf(r.Time).Format(millisLayout))
 }
 
+// describeShortfall follows the words "there is no log".
+func describeShortfall(reach *books.Reach, lacks books.Shortfall) string {
+	var missing []string
+	for _, gap := range lacks.Gaps {
+		missing = append(missing, describeGap(gap))
+	}
+	if lacks.Behind {
+		missing = append(missing, "after "+instantOf(reach.Time).Format(millisLayout)+" UTC, or none yet in which a transfer that was then under way ends")
+	}
+	return strings.Join(missing, ", or ")
+}
+
 func describeGap(gap books.When) string {
-	if gap.Earliest == 0 {
+	if gap.Earliest <= 1 {
 		return "before " + instantOf(gap.Latest).Format(secondsLayout) + " UTC"
 	}
 	return fmt.Sprintf("from about %s to %s UTC", instantOf(gap.Earliest).Format(secondsLayout), instantOf(gap.Latest).Format(secondsLayout))

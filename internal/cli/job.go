@@ -7,19 +7,20 @@ import (
 	"io"
 	"os"
 	"slices"
-	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/lockledger/lockledger/internal/base/durable"
 	"github.com/lockledger/lockledger/internal/protocol/books"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
 )
 
 func init() {
 	register(command{
 		name: "job", group: groupDisputes, order: 34, flags: &jobCommand{},
 		summary: "Show how the job with a Once id ended, when, and what it wrote.",
-		detail: "It is quick if the archive keeps a book. Otherwise it replays the log near the job. It exits 1 if no such job has ended in the log that could be read.\n\n" +
+		detail: "It is quick if the archive keeps a book. Otherwise it replays the log near the job. It exits 1 if no such job has ended in the log that could be read. " +
+			"If log from after the job is missing, it shows the job and exits 1, since the id may have been used again.\n\n" +
 			"With --out it saves the writes with their proofs, for `verify`.",
 		example: "lockledger job INV-4711 --archive cluster/archive",
 	})
@@ -58,11 +59,23 @@ func (c *jobCommand) Run(ctx context.Context) error {
 	} else {
 		printJobs(jobs)
 	}
-	if fmt.Fprintf(os.Stderr, "%s.\n", describeReach(reach)); c.Out == "" {
+	fmt.Fprintf(os.Stderr, "%s.\n", describeReach(reach))
+	lacks, whole := reach.CoversJobs(jobs)
+	if len(lacks.Gaps) < len(reach.Gaps) {
+		fmt.Fprintf(os.Stderr, "Log from %s is missing, and any earlier use of the id with it.\n", describeGap(reach.Gaps[0]))
+	}
+	if err := c.save(source.File(), jobs); err != nil || whole {
+		return err
+	}
+	return fmt.Errorf("the id may have been used again, since there is no log %s", describeShortfall(reach, lacks))
+}
+
+func (c *jobCommand) save(file *cluster.File, jobs []books.Job) error {
+	if c.Out == "" {
 		return nil
 	}
-	content := encodeJobs(source.File(), jobs)
-	if _, err := checkJobs(source.File(), jobs); err != nil {
+	content := encodeJobs(file, jobs)
+	if _, err := checkJobs(file, jobs); err != nil {
 		return err
 	} else if err := durable.WriteNew(c.Out, content, 0o600); err != nil {
 		return err
@@ -72,11 +85,11 @@ func (c *jobCommand) Run(ctx context.Context) error {
 }
 
 func noSuchJob(id string, reach *books.Reach) error {
-	var gaps strings.Builder
-	for _, gap := range reach.Gaps {
-		fmt.Fprintf(&gaps, " There is no log %s.", describeGap(gap))
+	var missing string
+	if lacks, whole := reach.CoversJobs(nil); !whole {
+		missing = " There is no log " + describeShortfall(reach, lacks) + "."
 	}
-	return fmt.Errorf("no job with the id %q has ended in the log that could be read. %s.%s Give the whole id", id, describeReach(reach), gaps.String())
+	return fmt.Errorf("no job with the id %q has ended in the log that could be read. %s.%s Give the whole id", id, describeReach(reach), missing)
 }
 
 func printJobs(jobs []books.Job) {

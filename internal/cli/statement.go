@@ -61,7 +61,6 @@ func (c *statementCommand) Run(ctx context.Context) error {
 			return err
 		}
 	}
-	asked := time.Now()
 	source, online, err := c.past(ctx)
 	if err != nil {
 		return err
@@ -96,7 +95,7 @@ func (c *statementCommand) Run(ctx context.Context) error {
 	if err = cmp.Or(err, printed.end()); err != nil {
 		return err
 	}
-	if err := cmp.Or(c.sayReach(reach, lines, asked), unsaved); err != nil || out == nil {
+	if err := cmp.Or(sayReach(q, reach, lines), unsaved); err != nil || out == nil {
 		return err
 	}
 	out.Exclusive = true
@@ -111,25 +110,15 @@ func (c *statementCommand) Run(ctx context.Context) error {
 	return nil
 }
 
-// sayReach fails if the period that was given has a time without log.
-func (c *statementCommand) sayReach(reach *books.Reach, lines int, asked time.Time) error {
-	fmt.Fprintf(os.Stderr, "Writes to %s: %d. %s.\n", oneWord(string(c.Name)), lines, describeReach(reach))
-	if reach.Unread {
-		fmt.Fprintln(os.Stderr, "That is the end of the book. Give --to 0s to replay the log since then too.")
+// sayReach fails if the period has a time without log.
+func sayReach(q books.Question, reach *books.Reach, lines int) error {
+	fmt.Fprintf(os.Stderr, "Writes to %s: %d. %s.\n", oneWord(q.Name), lines, describeReach(reach))
+	lacks, whole := reach.Covers(q.Period)
+	if len(lacks.Gaps) < len(reach.Gaps) {
+		fmt.Fprintf(os.Stderr, "There is no log from %s.\n", describeGap(reach.Gaps[0]))
 	}
-	var missing []string
-	for _, gap := range reach.Gaps {
-		if gap.Earliest == 0 && c.From.IsZero() {
-			fmt.Fprintf(os.Stderr, "There is no log from %s.\n", describeGap(gap))
-		} else {
-			missing = append(missing, describeGap(gap))
-		}
-	}
-	if end := c.To.Time; !end.IsZero() && end.Before(asked) && instantOf(reach.Time).Before(end) && !reach.Current {
-		missing = append(missing, "after "+instantOf(reach.Time).Format(millisLayout)+" UTC, or none yet in which a transfer that was then under way ends")
-	}
-	if len(missing) > 0 {
-		return fmt.Errorf("writes may be missing, since there is no log %s; give a period without that", strings.Join(missing, ", or "))
+	if !whole {
+		return fmt.Errorf("writes may be missing, since there is no log %s; give a period without that", describeShortfall(reach, lacks))
 	}
 	return nil
 }

@@ -209,7 +209,7 @@ func (c *verifyCommand) verifyArchive(ctx context.Context, file *cluster.File, p
 	if err == nil {
 		err = a.Archive(ctx, kept, nil)
 	}
-	booked := int64(-1)
+	var booked *book.Checked
 	if err == nil {
 		booked, err = book.Check(ctx, kept)
 	}
@@ -228,9 +228,7 @@ func (c *verifyCommand) verifyArchive(ctx context.Context, file *cluster.File, p
 			if slices.ContainsFunc(result.Runs, func(r audit.Run) bool { return r.First > 1 }) {
 				fmt.Fprintln(stdout, "Nobody signed a saved state that starts a run. Its records are proved only once a later batch has a step on them.")
 			}
-			if booked >= 0 {
-				fmt.Fprintf(stdout, "Its book has %d commits, each with its proof. Where the archive has their log, none is missing.\n", booked)
-			}
+			printBook(booked)
 			result.Cluster.print()
 		}
 	}))

@@ -11,9 +11,10 @@ import (
 
 	"github.com/lockledger/lockledger/internal/protocol/books"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/tools/book"
 )
 
-// This file says what the file of a statement or a job proves.
+// This file says what the file of a statement or a job proves, and what an archive's book has.
 
 // provedStatement is its part of verify's JSON.
 type provedStatement struct {
@@ -69,6 +70,19 @@ func verifyBooks(f *cluster.File, in *bufio.Reader) (*verified, error) {
 		return &verified{Valid: true, Kind: "job", Writes: p, print: func() { printProvedJobs(jobs, unproved) }}, nil
 	}
 	return nil, nil
+}
+
+// printBook takes nil for an archive without one.
+func printBook(b *book.Checked) {
+	if b == nil {
+		return
+	} else if fmt.Fprintf(stdout, "Its book has %d commits, each with its proof.", b.Commits); len(b.Lacks) == 0 {
+		fmt.Fprint(stdout, " Where the archive has their log, none is missing.")
+	}
+	for _, lack := range b.Lacks {
+		fmt.Fprintf(stdout, "\nThe book LACKS %v, which only the log has.", lack)
+	}
+	fmt.Fprintln(stdout)
 }
 
 func printStatement(s *books.Statement) {

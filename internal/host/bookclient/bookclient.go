@@ -85,42 +85,52 @@ func (c Client) Jobs(ctx context.Context, id string, proved bool) (jobs []books.
 			return err
 		})
 	})
+	if err == nil && len(jobs) > 0 && !reach.Current { // only a keeper of 0.6.0 answers so, and it has not looked for a later use
+		reach.Current, reach.Gaps = true, nil
+	}
 	return jobs, reach, err
 }
 
 // WholeStatement is Statement for a caller that takes no answer which lacks some of the period.
 func (c Client) WholeStatement(ctx context.Context, q books.Question, each func(*books.Line) error) error {
 	reach, err := c.Statement(ctx, q, each)
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
-	case len(reach.Lacks(q.Period)) > 0:
-		return fmt.Errorf("%w: the book has no log from just before %s", changes.ErrGap, stamp(reach.Lacks(q.Period)[0].Latest))
-	case !reach.Current && !q.EndsBy(reach.Time):
-		return behind(reach)
+	}
+	lacks, _ := reach.Covers(q.Period)
+	return errorOfShortfall(reach, lacks)
+}
+
+// WholeJobs is Jobs, for a caller that wants the id's last use. If a gap may hide that, it returns the uses that it has with ErrGap.
+func (c Client) WholeJobs(ctx context.Context, id string) ([]books.Job, error) {
+	jobs, reach, err := c.Jobs(ctx, id, false)
+	if err != nil {
+		return nil, err
+	}
+	lacks, whole := reach.CoversJobs(jobs)
+	switch {
+	case lacks.Behind:
+		return nil, errorOfShortfall(reach, books.Shortfall{Behind: true})
+	case len(jobs) == 0 && whole:
+		return nil, fmt.Errorf("%w: none with the id %q has ended", ErrNoJob, id)
+	case len(jobs) == 0:
+		return nil, fmt.Errorf("%w as %q in the book (%w)", ErrNoJob, id, errorOfShortfall(reach, lacks))
+	case !whole:
+		return jobs, fmt.Errorf("%w, where the id %q may have been used again", errorOfShortfall(reach, lacks), id)
+	}
+	return jobs, nil
+}
+
+func errorOfShortfall(reach *books.Reach, lacks books.Shortfall) error {
+	if len(lacks.Gaps) > 0 {
+		return fmt.Errorf("%w: the book has no log from just before %s", changes.ErrGap, stamp(lacks.Gaps[0].Latest))
+	} else if lacks.Behind {
+		return fmt.Errorf("%w: the book of shard %d reaches only %s", session.ErrUnavailable, reach.Shard, stamp(reach.Time))
 	}
 	return nil
 }
 
-// WholeJobs is Jobs, for a caller that wants at least one.
-func (c Client) WholeJobs(ctx context.Context, id string) ([]books.Job, error) {
-	jobs, reach, err := c.Jobs(ctx, id, false)
-	switch {
-	case err != nil || len(jobs) > 0:
-		return jobs, err
-	case !reach.Current:
-		return nil, behind(reach)
-	case len(reach.Gaps) > 0:
-		return nil, fmt.Errorf("%w as %q in the book (%w: it lacks the log from just before %s)", ErrNoJob, id, changes.ErrGap, stamp(reach.Gaps[len(reach.Gaps)-1].Latest))
-	}
-	return nil, fmt.Errorf("%w: none with the id %q has ended", ErrNoJob, id)
-}
-
 func stamp(unixNano int64) string { return time.Unix(0, unixNano).UTC().Format(time.RFC3339Nano) }
-
-func behind(reach *books.Reach) error {
-	return fmt.Errorf("%w: the book of shard %d reaches only %s", session.ErrUnavailable, reach.Shard, stamp(reach.Time))
-}
 
 // check learns of later members first, if the proof is of those.
 func (c Client) check(ctx context.Context, check func(*cluster.File) error) error {

@@ -7,7 +7,6 @@ import (
 	"io"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
-	"github.com/lockledger/lockledger/internal/protocol/feed"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -51,37 +50,6 @@ func CheckID(id string) error {
 		return fmt.Errorf("a Once id has 1 to %d bytes", wire.MaxName-1)
 	}
 	return nil
-}
-
-// Reach says how much of the log an answer has seen.
-type Reach struct {
-	Shard uint16
-	// Mark is the last batch that was read. No write after it is dated before Time.
-	Mark feed.Mark
-	Time int64
-	// Gaps are the times in the period for which there is no log. One at the log's start has no Earliest.
-	Gaps []When
-	// Current is set if no write that was acknowledged before the question is missing, whatever Time says.
-	Current bool
-	// Unread is set if the archive has later log, which the book lacks and the question did not ask for.
-	Unread bool
-}
-
-// Code implements codec.Format.
-func (r *Reach) Code(c *codec.Coder) {
-	codec.U16(c, &r.Shard)
-	r.Mark.Code(c)
-	codec.U64(c, &r.Time)
-	codec.List(c, &r.Gaps, (*When).Code)
-	c.Bool(&r.Current)
-}
-
-// Lacks returns the gaps that leave a period's answer incomplete. One without a start begins with the log.
-func (r *Reach) Lacks(p Period) []When {
-	if len(r.Gaps) > 0 && r.Gaps[0].Earliest == 0 && p.From == 0 {
-		return r.Gaps[1:]
-	}
-	return r.Gaps
 }
 
 // Request is a Question or, if its name is an id's record, asks for that job. Around then asks for the writes before the job's.

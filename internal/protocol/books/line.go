@@ -166,6 +166,9 @@ func Between(from, to time.Time) (p Period) {
 // Has reports whether a time may lie in the period.
 func (p Period) Has(w When) bool { return w.Latest >= p.From && !p.EndsBy(w.Earliest) }
 
+// Overlaps reports whether some of a range lies in the period.
+func (p Period) Overlaps(w When) bool { return w.Latest >= p.From && !p.EndsBy(w.Earliest) }
+
 // EndsBy reports whether the period is over at a time.
 func (p Period) EndsBy(t int64) bool { return p.To != 0 && t >= p.To }
 

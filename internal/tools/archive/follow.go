@@ -82,8 +82,9 @@ type copier struct {
 	}
 	// tended is where the saved log ended at the last tend. It starts at zero, so that a process
 	// which never lives to fill a file tends those of the one before.
-	tended uint64
-	warned bool // that the size is too small
+	tended       uint64
+	warned       bool // that the size is too small
+	warnedOfBook bool
 }
 
 // room returns the limits for what the index lists, which leave room for the open file, a coming state and so many more bytes.
@@ -282,14 +283,19 @@ func (c *copier) tend(ctx context.Context) error {
 		if err := c.splitSpan(coming.Index, coming.size); err != nil {
 			return err
 		}
-	case coming.Index > c.tip.Index && c.oversized(c.room(0)):
-		// The log up to that state would be dropped as soon as it had been copied.
+	case coming.Index > c.tip.Index && c.oversized(c.room(0)) && c.limits.Needs == nil:
+		// The log up to that state would be dropped as soon as it had been copied, and there is no book to read it first.
 		c.coming.Index = 0
 		if err := c.beginRun(coming.Position, coming.size); err != nil {
 			return err
 		}
 	}
-	return c.rotate(c.room(0))
+	err := c.rotate(c.room(0))
+	if c.held && !c.warnedOfBook {
+		c.log.Warn("the archive keeps log beyond its limits until the book has read it")
+	}
+	c.warnedOfBook = c.held
+	return err
 }
 
 func (c *copier) copyState(ctx context.Context, from follow.Checkpoint) (base wire.Position, size int64, err error) {
@@ -313,7 +319,7 @@ func (c *copier) copyState(ctx context.Context, from follow.Checkpoint) (base wi
 func (c *copier) makeRoom(state int64) error {
 	limits := c.room(state)
 	err := c.rotate(limits)
-	if err == nil && !c.warned && c.oversized(limits) {
+	if err == nil && !c.warned && !c.held && c.oversized(limits) {
 		c.warned = true
 		c.log.Warn("the archive needs more than its size for two states and the log between them, and keeps no older log")
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"path/filepath"
 	"sync/atomic"
@@ -173,5 +174,29 @@ func TestANewArchiveSavesItsFirstLogAtOnce(t *testing.T) {
 	check(t, errors.Join(c.begin(t.Context()), c.copyLog(t.Context(), certified)))
 	if _, last := replayed(t, k.Archive); last != certified {
 		t.Errorf("a reader gets the batches up to %d of %d", last, certified)
+	}
+}
+
+func TestAnArchiveThatIsBehindSkipsLogOnlyWithoutABook(t *testing.T) {
+	for books, needs := range map[int]func(uint16) uint64{1: func(uint16) uint64 { return math.MaxUint64 }, 0: nil} {
+		d := followtest.NewDisk(t)
+		d.Put(2, "a", "1")
+		early := d.Ledger.Tip().Index
+		d.Put(3, "a", "2")
+		d.Checkpoint()
+		d.Stamp()
+		d.Show()
+		followtest.Serve(t, 3, d)
+		k, err := Keep(t.TempDir(), d.File)
+		check(t, err)
+		defer k.Close()
+		w, err := k.writer(0)
+		check(t, err)
+		c := &copier{Writer: w, witnesses: follow.Connect(d.Client(cluster.Reader, 0), 0), limits: Limits{Size: 1, Needs: needs}, log: slog.Default()}
+		defer c.witnesses.Close()
+		check(t, errors.Join(c.beginRun(wire.Position{}, 0), c.add(followtest.Stretch(d.Log, 1, int(early))), c.Flush(), c.tend(t.Context())))
+		if skipped := c.tip.Index > early; skipped != (books == 0) {
+			t.Errorf("with %d books it goes on after batch %d, and had %d", books, c.tip.Index, early)
+		}
 	}
 }

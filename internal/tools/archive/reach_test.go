@@ -93,10 +93,10 @@ func TestAMomentThatALaterSpanPassesAgainIsRefused(t *testing.T) {
 func TestAReaderAwaitsOnlyAKeeperThatRuns(t *testing.T) {
 	w, l, _ := counting(t, 1)
 	moment := time.Unix(0, l.Now).Add(time.Second)
-	if !w.a.kept() || w.a.isPast(moment) || !w.a.isPast(moment.Add(-time.Minute)) {
+	if !w.a.Kept() || w.a.isPast(moment) || !w.a.isPast(moment.Add(-time.Minute)) {
 		t.Error("it does not wait for a running keeper, or waits for log that is there")
 	}
-	if w.keeper.Close(); w.a.kept() {
+	if w.keeper.Close(); w.a.Kept() {
 		t.Error("it waits for a keeper that has ended")
 	}
 }

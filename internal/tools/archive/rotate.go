@@ -14,6 +14,8 @@ import (
 type Limits struct {
 	Keep time.Duration
 	Size int64 // of all shards, which get equal shares
+	// Needs, if set, returns the first batch of a shard that the book has yet to read. Log from there on is kept beyond both limits.
+	Needs func(shard uint16) uint64
 }
 
 // fileBytes keeps the open file, and the one that two spans share, a small part of the size.
@@ -33,15 +35,18 @@ func sizeOf(runs []run) (total int64) {
 	return total
 }
 
-// rotate drops the oldest spans that are beyond the limits. The newest stays, and so does log of format 1.
+// rotate drops the oldest spans that are beyond the limits. The newest stays, and so do log of format 1 and log that the book needs.
 func (w *Writer) rotate(limits Limits) error {
 	i, dropped := slices.IndexFunc(w.runs, func(r run) bool { return r.Format != 0 }), false
-	for ; i >= 0 && (len(w.runs[i].Spans) > 1 || i+1 < len(w.runs)); dropped = true {
+	for w.held = false; i >= 0 && (len(w.runs[i].Spans) > 1 || i+1 < len(w.runs)); dropped = true {
 		ends := endOfOldest(w.runs[i:])
 		if old := limits.Keep > 0 && !ends.IsZero() && time.Since(ends) > limits.Keep; !old && !w.oversized(limits) {
 			break
 		}
 		r := &w.runs[i]
+		if w.held = limits.Needs != nil && limits.Needs(w.shard) <= r.endOfFirstSpan(); w.held {
+			break
+		}
 		r.Spans = r.Spans[1:]
 		if len(r.Spans) > 0 {
 			r.Base = r.Spans[0].Base
@@ -65,6 +70,13 @@ func (w *Writer) rotate(limits Limits) error {
 		return removed
 	}
 	return w.saveIndex()
+}
+
+func (r *run) endOfFirstSpan() uint64 {
+	if len(r.Spans) > 1 {
+		return r.Spans[1].Base
+	}
+	return r.Last
 }
 
 func (w *Writer) oversized(limits Limits) bool {

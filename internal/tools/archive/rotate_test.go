@@ -149,3 +149,19 @@ func TestASearchGoesOnPastATableThatRotationTakes(t *testing.T) {
 		t.Error("it passed over a table that rotation has not reached")
 	}
 }
+
+func TestRotationKeepsTheLogThatTheBookNeeds(t *testing.T) {
+	for _, limits := range []Limits{{Size: 1}, {Keep: time.Nanosecond}} {
+		w, l := spanned(t)
+		for i, s := range w.run().Spans {
+			w.run().Spans[i].Time = s.Time.Add(time.Since(time.Unix(0, l.Now)) - time.Minute)
+		}
+		for _, c := range []struct{ needed, first uint64 }{{0, 1}, {4, 1}, {5, 5}, {12, 9}} {
+			limits.Needs = func(uint16) uint64 { return c.needed }
+			check(t, w.rotate(limits))
+			if first, last := replayed(t, w.a); first != c.first || last != 14 {
+				t.Errorf("a book that needs batch %d is left %d to %d", c.needed, first, last)
+			}
+		}
+	}
+}

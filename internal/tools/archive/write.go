@@ -158,6 +158,8 @@ type Writer struct {
 	plain int64
 	// thinned are the states that the index no longer lists.
 	thinned []uint64
+	// held is set if the last rotation has left log beyond the limits, for the book.
+	held bool
 	// failed is why a file was lost. The tip is then beyond the archive's end, so nothing more may be added.
 	failed error
 }

@@ -57,6 +57,8 @@ func postingOf(l *books.Line) posting {
 
 func newBank(t *testing.T) *bank {
 	b := &bank{Fixture: cluster.Generate(1, 3, 1, 3), t: t, posted: map[string][]posting{}, jobs: map[string][]posting{}}
+	b.File.Retention = time.Second
+	b.File.Sign(b.Owner)
 	for shard := range uint16(3) {
 		l := lt.NewShard(t, b.Fixture, shard)
 		b.logs, b.workers, b.now = append(b.logs, l), append(b.workers, l.Worker(1)), l.Now

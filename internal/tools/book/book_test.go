@@ -89,8 +89,8 @@ func TestAnswersAreTheSameWithAnyPartOfABook(t *testing.T) {
 	}
 	b.answersAsPosted(t, &Reader{Archive: a}, rng, 8)
 	writeBook(t, a)
-	if again, err := Check(t.Context(), a); err != nil || again != whole {
-		t.Errorf("the book had %d commits, and has %d once it is rebuilt (%v)", whole, again, err)
+	if again, err := Check(t.Context(), a); err != nil || again.Commits != whole.Commits {
+		t.Errorf("the book had %+v, and has %+v once it is rebuilt (%v)", whole, again, err)
 	}
 
 	for _, pattern := range []string{"log-*", "state-*", "jobs-*"} {
@@ -115,12 +115,12 @@ func TestAMergeUnderAReaderOrBeforeACrashRepeatsNoLine(t *testing.T) {
 	check(t, shelf.merge(t.Context(), a, shard, names))
 	b.answersAsPosted(t, r, rng, 20)
 
-	check(t, shelf.tidy(t.Context(), a, shard, time.Unix(0, 0)))
+	check(t, shelf.tidy(t.Context(), a, shard, time.Unix(0, 0), nil))
 	if left, replaced, _ := shelf.list(); len(left) != 1 || len(replaced) > 0 {
 		t.Fatalf("%v are left, beside %v", left, replaced)
 	}
 	var lines []posting
-	w := &walk{Reader: r, Question: books.Question{Name: name}, each: func(l *books.Line) error { lines = append(lines, postingOf(l)); return nil }}
+	w := &walk{course: r.course(books.Question{Name: name}), each: func(l *books.Line) error { lines = append(lines, postingOf(l)); return nil }}
 	if check(t, w.read(t.Context(), listed)); !slices.Equal(lines, b.posted[name]) {
 		t.Errorf("a reader that had listed the old volumes gets %+v", lines)
 	}
@@ -214,7 +214,7 @@ func TestAGapIsReportedUnlessTheVersionsShowThatItHidesNothing(t *testing.T) {
 			t.Errorf("after the gap, %+v proves %+v (%v)", lines, proved.Shows, err)
 		}
 		q = books.Question{Name: busy, UpToGap: true}
-		if lines, _, reach, err := statement(t, &Reader{Archive: a}, q); err != nil || len(lines) != 1 || len(reach.Lacks(q.Period)) != 1 {
+		if lines, _, reach, err := statement(t, &Reader{Archive: a}, q); err != nil || len(lines) != 1 || len(reach.Gaps) != 1 {
 			t.Errorf("up to the gap, there are the lines %+v and the gaps %+v (%v)", lines, reach.Gaps, err)
 		}
 		writeBook(t, a)
@@ -328,7 +328,7 @@ func TestTheBookDropsOnlyWhatHasExpired(t *testing.T) {
 	a := b.grow()
 	shelf := shelfOf(a, 0)
 	before, _, _ := shelf.list()
-	check(t, shelf.tidy(t.Context(), a, 0, time.Unix(before[2].to, 0)))
+	check(t, shelf.tidy(t.Context(), a, 0, time.Unix(before[2].to, 0), func(uint64) {}))
 	if after, _, _ := shelf.list(); !slices.Equal(after, before[2:]) {
 		t.Errorf("%v are left of %v", after, before)
 	}

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"iter"
 	"math"
+	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,9 +18,29 @@ import (
 	"github.com/lockledger/lockledger/internal/tools/follow"
 )
 
+// A book may end this long before its log, which a keeper that runs or was killed has yet to book. The alert allows as much.
+const usualLag = 5 * time.Minute
+
+// Checked is what a sound book has.
+type Checked struct {
+	Commits int64
+	// Lacks has the archive's log from before the book's start, which may have expired, and from just after its end.
+	Lacks []Lack
+}
+
+// Lack is log that is not in the book.
+type Lack struct {
+	Shard uint16
+	archive.Batches
+}
+
+func (l Lack) String() string {
+	return fmt.Sprintf("batches %d to %d of shard %d", l.First, l.Last, l.Shard)
+}
+
 // Check checks each proof in an archive's book, and that its tables list every commit. Where the archive has the log, the book must have
-// just the commits of that. It returns how many it has, or -1 if there is no book.
-func Check(ctx context.Context, a *archive.Archive) (commits int64, _ error) {
+// just the commits of that. It returns nil if there is no book.
+func Check(ctx context.Context, a *archive.Archive) (*Checked, error) {
 	checkers := make([]checker, len(a.File().Shards))
 	group, ctx := errgroup.WithContext(ctx)
 	for n := range checkers {
@@ -26,14 +48,36 @@ func Check(ctx context.Context, a *archive.Archive) (commits int64, _ error) {
 		c.Reader, c.shard = &Reader{Archive: a, OnlyBook: true}, uint16(n)
 		group.Go(func() error { return c.run(ctx) })
 	}
-	err := group.Wait()
-	commits = -1
+	if err := group.Wait(); err != nil || !slices.ContainsFunc(checkers, func(c checker) bool { return len(c.all) > 0 }) {
+		return nil, err
+	}
+	checked := new(Checked)
 	for _, c := range checkers {
-		if len(c.all) > 0 {
-			commits = max(commits, 0) + c.commits
+		lacks, err := checkBacklog(a, c.shard)
+		if err != nil {
+			return nil, err
+		}
+		checked.Commits, checked.Lacks = checked.Commits+c.commits, append(checked.Lacks, lacks...)
+	}
+	return checked, nil
+}
+
+// checkBacklog fails for a hole in a shard's book, and for one that ends long before the log.
+func checkBacklog(a *archive.Archive, shard uint16) (lacks []Lack, _ error) {
+	pieces, volumes, err := backlog(a, shard)
+	for i := 0; err == nil && i < len(pieces); i++ {
+		lack, from := Lack{shard, pieces[i].Batches}, pieces[i].times.Earliest
+		for ; i+1 < len(pieces) && pieces[i+1].First == lack.Last+1; i++ {
+			lack.Last = pieces[i+1].Last
+		}
+		lacks = append(lacks, lack)
+		atStart := len(volumes) > 0 && lack.Last < volumes[0].First
+		atEnd := len(volumes) == 0 || lack.First > volumes[len(volumes)-1].Last
+		if !atStart && (!atEnd || from != 0 && pieces[len(pieces)-1].times.Latest-from > int64(usualLag)) {
+			err = fmt.Errorf("its book lacks %v, which it has the log of; `lockledger archive --book` writes them", lack)
 		}
 	}
-	return commits, err
+	return lacks, err
 }
 
 // checker reads one shard's book beside a replay.

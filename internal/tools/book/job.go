@@ -6,32 +6,25 @@ import (
 	"slices"
 
 	"github.com/lockledger/lockledger/internal/protocol/books"
-	"github.com/lockledger/lockledger/internal/protocol/feed"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 	"github.com/lockledger/lockledger/internal/tools/archive"
 )
 
 // Jobs returns each use of a Once id, oldest first. There are several only if the cluster had forgotten it.
-// With proved, each job also has the writes before its own. If the book has the id, no other log is searched.
+// With proved, each job also has the writes before its own.
 func (r *Reader) Jobs(ctx context.Context, id string, proved bool) ([]books.Job, *books.Reach, error) {
 	name := wire.OncePrefix + id
 	if err := books.CheckID(id); err != nil {
 		return nil, nil, err
 	}
-	w := &walk{Reader: r, Question: books.Question{Name: name}, search: search{keys: map[string]bool{name: true}}}
-	w.Shard = r.Archive.File().ShardOf([]byte(name))
-	pieces, err := r.pieces(w.Shard)
-	if err != nil {
-		return nil, nil, err
-	}
-	booked := slices.DeleteFunc(slices.Clone(pieces), func(p piece) bool { return p.booked == nil })
-	if err = w.gather(ctx, booked); err == nil && len(w.found) == 0 && len(booked) < len(pieces) {
-		err = w.gatherUnbooked(ctx, pieces)
+	w := &uses{course: r.course(books.Question{Name: name})}
+	err := w.find(ctx)
+	if err == nil {
+		err = w.end(ctx)
 	}
 	if err != nil {
 		return nil, nil, err
 	}
-	w.noteGaps(pieces)
 	transfers, err := r.join(ctx, w.found)
 	jobs := make([]books.Job, len(transfers))
 	for i := 0; err == nil && i < len(jobs); i++ {
@@ -42,56 +35,53 @@ func (r *Reader) Jobs(ctx context.Context, id string, proved bool) ([]books.Job,
 	return jobs, &w.Reach, err
 }
 
-// gather adds an id's commits in some pieces, and notes whether it is still locked after the last.
-func (w *walk) gather(ctx context.Context, pieces []piece) error {
-	return volumes(ctx, w.Reader, pieces, w.search, func(v *volume) ([]*commit, error) { return v.all(w.Name) }, func(v *volume, found []*commit) (err error) {
-		w.found = append(w.found, slices.DeleteFunc(found, func(m *commit) bool { return m.write(w.Name) == nil })...)
-		if v.tip.Batch > w.Mark.Batch {
-			w.Mark, w.Time = v.tip, v.end
-		}
-		if w.open = nil; !v.booked {
-			w.open, err = v.openPins()
-		}
-		return err
-	})
+// uses gathers an id's commits.
+type uses struct {
+	course
+	found []*commit
+	held  bool // the id is locked after the last replay, and its job may end in log that has no request for it
 }
 
-// gatherUnbooked replays the pieces in which the archive's tables have a request for the id.
-// Failing that, it replays those that a request from before the book's end or the log's start may reach into, and the witnesses' log.
-func (w *walk) gatherUnbooked(ctx context.Context, pieces []piece) error {
-	places, err := w.Archive.Job([]byte(w.Name))
-	asked := func(i int) bool {
-		return slices.ContainsFunc(places, func(at archive.Batches) bool { return at.First <= pieces[i].Last && pieces[i].First <= at.Last })
+// find reads all of the book. Of other log it replays the pieces in which the archive's tables have a request for the id,
+// those that a request from the book or from before a gap may reach into, and the witnesses' log.
+func (w *uses) find(ctx context.Context) error {
+	pieces, err := w.needed(w.Shard)
+	var places []archive.Batches
+	if err == nil && slices.ContainsFunc(pieces, func(p piece) bool { return p.booked == nil }) {
+		places, err = w.Archive.Job([]byte(w.Name))
 	}
-	untabled := func(i int) bool {
-		follows := pieces[i].First == 1 || i > 0 && pieces[i-1].Last+1 == pieces[i].First && pieces[i-1].booked == nil
-		return !asked(i) && (!follows || pieces[i].live())
-	}
-	for _, likely := range []func(int) bool{asked, untabled} {
-		w.open = nil
-		for i := 0; err == nil && i < len(pieces); i++ {
-			if pieces[i].booked == nil && (likely(i) || len(w.open) > 0) { // a job that holds its id may end much later
-				err = w.gather(ctx, pieces[i:i+1])
-			}
+	for i := 0; err == nil && i < len(pieces); i++ {
+		p, first := pieces[i], i
+		asked := slices.ContainsFunc(places, func(at archive.Batches) bool { return at.First <= p.Last && p.First <= at.Last })
+		tabled := !p.live() && p.First == w.next && (i == 0 || pieces[i-1].booked == nil)
+		if p.booked == nil && tabled && !asked && !w.held {
+			w.skip(p)
+			continue
 		}
-		if len(w.found) > 0 {
-			break
+		for p.booked != nil && i+1 < len(pieces) && pieces[i+1].booked != nil {
+			i++
 		}
-	}
-	if last := pieces[len(pieces)-1]; !last.live() && last.Last > w.Mark.Batch {
-		w.Mark, w.Time = feed.Mark{Batch: last.Last}, last.times.Latest
+		err = w.read(ctx, pieces[first:i+1])
 	}
 	return err
 }
 
-func (w *walk) noteGaps(pieces []piece) {
-	next, reached := w.firstBatch(), int64(0)
-	for _, p := range pieces {
-		if p.First > next {
-			w.Gaps = append(w.Gaps, books.When{Earliest: reached, Latest: p.times.Earliest})
+func (w *uses) read(ctx context.Context, pieces []piece) error {
+	look := func(v *volume) ([]*commit, error) { return v.all(w.Name) }
+	return volumes(ctx, w.Reader, pieces, search{keys: map[string]bool{w.Name: true}}, look, func(v *volume, found []*commit) error {
+		w.enter(v.asked.First, v.times)
+		found = slices.DeleteFunc(found, func(m *commit) bool { return m.write(w.Name) == nil })
+		if w.found = append(w.found, found...); len(found) > 0 && len(w.Gaps) > 0 {
+			w.Gaps = []books.When{{Latest: w.Gaps[len(w.Gaps)-1].Latest}} // they can hide only earlier uses
 		}
-		next, reached = p.Last+1, p.times.Latest
-	}
+		if !v.booked {
+			open, err := v.openPins()
+			if w.held = len(open) > 0; err != nil {
+				return err
+			}
+		}
+		return w.leave(v)
+	})
 }
 
 func (t *transfer) job(name string) books.Job {

@@ -30,11 +30,16 @@ type transfer struct {
 	partial bool
 }
 
-// when is that of the decision. Without it, only the pin's grant and its write bound that.
+// decided bounds the time of a pin's decision, by its grant and its write.
+func (m *commit) decided() books.When {
+	return books.When{Earliest: min(m.since, m.when.Earliest), Latest: m.when.Latest}
+}
+
+// when is that of the decision, as far as it is known.
 func (t *transfer) when() books.When {
 	switch {
 	case t.home == nil:
-		return books.When{Earliest: min(t.own.since, t.own.when.Earliest), Latest: t.own.when.Latest}.Settled()
+		return t.own.decided().Settled()
 	case t.home.when.Earliest < t.own.when.Earliest: // or else the home's clocks are ahead
 		return t.home.when.Settled()
 	}

@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -51,13 +53,24 @@ type shardKeeper struct {
 	ledger *ledger.Ledger
 	scribe *scribe
 	wrote  chan struct{}
+	// unreadable has, by its first batch, log whose replay has failed. Later log is booked meanwhile, from the next saved state.
+	unreadable map[uint64]failure
+	// dropped is the last batch of the volumes that have expired, which must not be written again.
+	dropped atomic.Uint64
 
-	mu sync.Mutex // for changes to the rest, which the server reads
-	// done is the last batch that it has booked. It looks for unbooked log only after that, or it would write again what has expired.
-	done  uint64
+	mu    sync.Mutex    // for changes to the rest, which the server reads
+	done  uint64        // the last batch of the volume that it has saved last
 	time  time.Time     // of that batch
 	grown chan struct{} // closed when those change
 }
+
+// failure is tried again after as long as it has lasted, since each try loads two states.
+type failure struct{ since, retry time.Time }
+
+// saveError is the fault of the book's disk, and not of the log that was being booked.
+type saveError struct{ error }
+
+func (e saveError) Unwrap() error { return e.error }
 
 func (k *Keeper) start() error {
 	a, err := k.Reader()
@@ -66,7 +79,7 @@ func (k *Keeper) start() error {
 	}
 	k.once.Do(func() {
 		for shard := range uint16(len(a.File().Shards)) {
-			k.shards = append(k.shards, &shardKeeper{Keeper: k, shard: shard, wrote: make(chan struct{}, 1), grown: make(chan struct{})})
+			k.shards = append(k.shards, &shardKeeper{Keeper: k, shard: shard, unreadable: map[uint64]failure{}, wrote: make(chan struct{}, 1), grown: make(chan struct{})})
 		}
 	})
 	return nil
@@ -92,28 +105,38 @@ func (k *Keeper) Run(ctx context.Context, last <-chan struct{}) error {
 }
 
 func (s *shardKeeper) run(ctx context.Context, last <-chan struct{}) error {
+	var unread error
 	for ending := false; ; {
 		next := s.Saved()
-		more, err := s.write(ctx)
-		var retry <-chan time.Time
+		first, err := s.write(ctx)
+		_, unsaved := errors.AsType[saveError](err)
+		if err != nil {
+			s.ledger = nil
+		}
 		switch {
 		case ctx.Err() != nil:
 			return nil
+		case err != nil && first != 0 && !unsaved:
+			s.Logger.Error("log cannot be read for the book, which lacks it until a later try succeeds", "shard", s.shard, "batch", first, "error", err)
+			since := cmp.Or(s.unreadable[first].since, time.Now())
+			s.unreadable[first], unread = failure{since, time.Now().Add(max(time.Since(since), retryAfter))}, err
+			continue
 		case err != nil && ending:
 			return err
 		case err != nil:
 			s.Logger.Error("the book is not being written, and will be tried again", "shard", s.shard, "error", err)
-			s.ledger = nil
-			next, retry = nil, time.After(retryAfter)
-		case more:
+			next = nil
+		case first != 0:
 			continue
+		case ending && len(s.unreadable) > 0:
+			return unread
 		case ending:
 			return nil
 		}
 		select {
 		case <-ctx.Done():
 		case <-next:
-		case <-retry:
+		case <-time.After(retryAfter):
 		case <-last:
 			ending = true
 		}
@@ -127,40 +150,39 @@ func (s *shardKeeper) expired() time.Time {
 	return time.Now().Add(-s.Keep)
 }
 
-// todo returns the first run of batches that the book lacks.
-func (s *shardKeeper) todo(a *archive.Archive) (run archive.Batches, _ error) {
-	volumes, _, err := shelfOf(a, s.shard).list()
-	if err != nil {
-		return run, err
-	}
-	spans, err := a.Spans(s.shard)
-	spans = slices.DeleteFunc(spans, func(span archive.Span) bool {
-		return span.Last <= s.done || !span.To.IsZero() && span.To.Before(s.expired())
+// todo returns the first run of batches that the book lacks, apart from those that have just failed.
+func (s *shardKeeper) todo(a *archive.Archive) (archive.Batches, error) {
+	owed, err := s.owed(a)
+	maps.DeleteFunc(s.unreadable, func(first uint64, _ failure) bool {
+		return !slices.ContainsFunc(owed, func(p piece) bool { return p.First == first })
 	})
-	for _, span := range spans {
-		span.First = max(span.First, s.done+1)
-		if rest := unbooked(span.Batches, volumes); len(rest) > 0 {
-			return rest[0], err
+	for _, p := range owed {
+		if time.Now().After(s.unreadable[p.First].retry) {
+			return p.Batches, err
 		}
 	}
-	return run, err
+	return archive.Batches{}, err
 }
 
-// write books the next run of batches, and reports whether there was one.
-func (s *shardKeeper) write(ctx context.Context) (more bool, _ error) {
+// write books the next run of batches, and returns the first of them, or zero if there is none.
+func (s *shardKeeper) write(ctx context.Context) (first uint64, _ error) {
 	a, err := s.Reader()
 	if err != nil {
-		return false, err
+		return 0, err
 	}
 	run, err := s.todo(a)
 	if err != nil || run.First == 0 {
-		return false, err
+		return 0, err
 	}
+	return run.First, s.book(ctx, a, run)
+}
+
+func (s *shardKeeper) book(ctx context.Context, a *archive.Archive, run archive.Batches) error {
 	if s.ledger == nil || s.ledger.Tip().Index+1 != run.First {
 		s.ledger = nil // before another is loaded
 		l, err := a.StateBefore(s.shard, run.First)
 		if err != nil {
-			return false, err
+			return err
 		}
 		s.scribe = &scribe{from: run.First}
 		s.scribe.attach(l)
@@ -168,7 +190,7 @@ func (s *shardKeeper) write(ctx context.Context) (more bool, _ error) {
 	}
 	source, err := a.Log(s.shard, s.ledger.Tip().Index)
 	if err != nil {
-		return false, err
+		return err
 	}
 	replay := follow.NewReplay(ctx, a.File(), s.shard, s.ledger, source)
 	defer replay.Close()
@@ -185,7 +207,7 @@ func (s *shardKeeper) write(ctx context.Context) (more bool, _ error) {
 			err = cut()
 		}
 	}
-	return true, cmp.Or(err, cut(), saving.Wait())
+	return errors.Join(err, cmp.Or(cut(), saving.Wait()))
 }
 
 func (s *shardKeeper) step(replay *follow.Replay) error {
@@ -198,7 +220,7 @@ func (s *shardKeeper) step(replay *follow.Replay) error {
 
 func (s *shardKeeper) save(a *archive.Archive, d *draft) error {
 	if err := shelfOf(a, s.shard).save(&d.footer, d.content()); err != nil {
-		return err
+		return saveError{err}
 	}
 	select {
 	case s.wrote <- struct{}{}:
@@ -216,7 +238,7 @@ func (s *shardKeeper) tidy(ctx context.Context) {
 	for range s.wrote {
 		a, err := s.Reader()
 		if err == nil {
-			err = shelfOf(a, s.shard).tidy(ctx, a, s.shard, s.expired())
+			err = shelfOf(a, s.shard).tidy(ctx, a, s.shard, s.expired(), s.dropped.Store)
 		}
 		if err != nil && ctx.Err() == nil {
 			s.Logger.Error("the book's volumes could not be merged or dropped, which will be tried again", "shard", s.shard, "error", err)
@@ -233,19 +255,19 @@ func (k *Keeper) isPast(t time.Time) bool {
 	})
 }
 
-// await reports whether the book has got a batch before ctx ended.
-func (s *shardKeeper) await(ctx context.Context, batch uint64) bool {
+// await returns once the book has got a batch, or ctx has ended.
+func (s *shardKeeper) await(ctx context.Context, batch uint64) {
 	for {
 		s.mu.Lock()
 		done, grown := s.done, s.grown
 		s.mu.Unlock()
 		if done >= batch {
-			return true
+			return
 		}
 		_ = s.Hurry() // or else the file ends when it is due
 		select {
 		case <-ctx.Done():
-			return false
+			return
 		case <-grown:
 		case <-time.After(wire.ClocksAgree): // a file that is opened later must be hurried too
 		}

@@ -40,12 +40,17 @@ type Reader struct {
 	Member *cluster.Member
 	// OnlyBook replays nothing.
 	OnlyBook bool
-	// CurrentAt, if set, is a time since which the book has taken in all that the witnesses had.
-	CurrentAt int64
+
+	// CatchUp sets these. Asked is the time of the question, if only a running archive tells of the present.
+	// No log is needed after a shard's batch in enough.
+	horizons map[uint16]horizon
+	asked    int64
+	enough   map[uint16]uint64
 
 	done, total atomic.Int64 // batches to replay
 	mu          sync.Mutex
 	scratch     []string
+	live        map[uint16]footer // what the last replay into the witnesses' log has covered, up to any gap
 }
 
 // Progress may be called at any time. It returns the share of the replays so far that is done.
@@ -91,11 +96,7 @@ func (r *Reader) pieces(shard uint16) (all []piece, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, s := range spans {
-		for _, rest := range unbooked(s.Batches, volumes) {
-			all = append(all, piece{shard: shard, Batches: rest, times: timesOf(s, rest, volumes), cost: s.Bytes})
-		}
-	}
+	all = append(all, unbookedOf(shard, spans, volumes)...)
 	slices.SortFunc(all, func(a, b piece) int { return int(int64(a.First - b.First)) })
 	if r.Member == nil {
 		return all, nil
@@ -110,6 +111,16 @@ func (r *Reader) pieces(shard uint16) (all []piece, _ error) {
 		live.cost = spans[len(spans)-1].Bytes
 	}
 	return append(all, live), nil
+}
+
+// unbookedOf returns the pieces of some spans that no volume has.
+func unbookedOf(shard uint16, spans []archive.Span, volumes []spine) (all []piece) {
+	for _, s := range spans {
+		for _, rest := range unbooked(s.Batches, volumes) {
+			all = append(all, piece{shard: shard, Batches: rest, times: timesOf(s, rest, volumes), cost: s.Bytes})
+		}
+	}
+	return all
 }
 
 // unbooked returns the batches of a run that no volume has.
@@ -266,7 +277,7 @@ func (r *Reader) replay(ctx context.Context, p piece, s search) (made []*volume,
 	if p.live() {
 		scope.Member = r.Member
 	}
-	walked, err := scope.Steps(ctx, p.shard, func(step *follow.Step) (err error) {
+	_, err := scope.Steps(ctx, p.shard, func(step *follow.Step) (err error) {
 		index := step.Header.Index
 		if index != writer.footer.Last+1 {
 			err = take()
@@ -292,13 +303,22 @@ func (r *Reader) replay(ctx context.Context, p piece, s search) (made []*volume,
 	if err != nil {
 		return nil, err
 	}
-	if n := len(made); n > 0 {
-		made[n-1].current = walked.Current
+	if p.live() && len(made) > 0 {
+		r.noteLive(made[0].footer)
 	}
 	if whole != nil && saved != "" {
 		_ = os.WriteFile(saved, whole, 0o600) // it only saves a later try some time, and is checked then
 	}
 	return made, nil
+}
+
+func (r *Reader) noteLive(f footer) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.live == nil {
+		r.live = map[uint16]footer{}
+	}
+	r.live[f.shard] = f
 }
 
 // savedAs returns the file in which a costly replay keeps its result, or nothing.

@@ -28,8 +28,6 @@ const (
 	mostAtWork, atWorkPerKey = 16, 4
 	// An asker has this long for its question, and this long to take each part of the answer.
 	askWithin, takeWithin = 10 * time.Second, time.Minute
-	// A question about the present waits this long for the book to catch up.
-	catchUpWithin = 10 * time.Second
 )
 
 // refusal is an error that the asker is told as it is.
@@ -164,24 +162,23 @@ func (s *Server) answer(ctx context.Context, conn *tls.Conn, who cluster.Credent
 	return s.answerStatement(ctx, q.Question, grant, out)
 }
 
-func (s *Server) reader() (*Reader, error) {
+func (s *Server) reader(horizons map[uint16]horizon) (*Reader, error) {
 	a, err := s.Reader()
-	return &Reader{Archive: a, OnlyBook: true}, err
+	return &Reader{Archive: a, OnlyBook: true, horizons: horizons}, err
 }
 
 func (s *Server) answerStatement(ctx context.Context, q books.Question, grant *permit, out *replier) (*books.Reach, error) {
-	asked, current := time.Now().UnixNano(), false
+	var horizons map[uint16]horizon
 	if q.To == 0 || !s.isPast(time.Unix(0, q.To).Add(time.Second)) {
-		current = s.catchUp(ctx, s.Member.File.ShardOf([]byte(q.Name)))
+		present := s.catchUp(ctx)
+		horizons = present.horizons(everyShard)
+		present.stop()
 	}
-	r, err := s.reader()
+	r, err := s.reader(horizons)
 	if err != nil {
 		return nil, err
 	}
-	q.UpToGap, r.CurrentAt = true, asked
-	if !current {
-		r.CurrentAt = 0
-	}
+	q.UpToGap = true
 	return r.Statement(ctx, q, func(l *books.Line) error {
 		rights, err := grant.rights(ctx)
 		if err != nil {
@@ -193,20 +190,7 @@ func (s *Server) answerStatement(ctx context.Context, q books.Question, grant *p
 }
 
 func (s *Server) answerJob(ctx context.Context, id string, proved bool, grant *permit, out *replier) (*books.Reach, error) {
-	r, err := s.reader()
-	if err != nil {
-		return nil, err
-	}
-	jobs, reach, err := r.Jobs(ctx, id, proved)
-	if err == nil && (len(jobs) == 0 || jobs[len(jobs)-1].Spent.Partial) {
-		current := s.catchUp(ctx, reach.Shard)
-		if r, err = s.reader(); err == nil {
-			jobs, reach, err = r.Jobs(ctx, id, proved)
-		}
-		if err == nil {
-			reach.Current = current
-		}
-	}
+	jobs, reach, err := s.jobs(ctx, id, proved)
 	for i := 0; err == nil && i < len(jobs); i++ {
 		var rights cluster.Rights
 		if rights, err = grant.rights(ctx); err == nil {
@@ -217,23 +201,27 @@ func (s *Server) answerJob(ctx context.Context, id string, proved bool, grant *p
 	return reach, err
 }
 
-// catchUp waits until the book has all that the witnesses have now, and reports whether it does for one shard. It goes by no clock.
-func (s *Server) catchUp(ctx context.Context, shard uint16) bool {
-	ctx, cancel := context.WithTimeout(ctx, catchUpWithin)
-	defer cancel()
-	if len(s.shards) > 1 { // a transfer that has been acknowledged reaches its other shards a round later
-		time.Sleep(wire.ClocksAgree)
+// jobs waits for the other shards only if the answer needs them, so that one which is down delays no other's jobs.
+// It gives no job from a book that is behind, since askers take one without Current from keepers of 0.6.0.
+func (s *Server) jobs(ctx context.Context, id string, proved bool) (jobs []books.Job, reach *books.Reach, _ error) {
+	present, own := s.catchUp(ctx), s.Member.File.ShardOf([]byte(wire.OncePrefix+id))
+	defer present.stop()
+	var lacks books.Shortfall
+	for _, awaited := range []func(uint16) bool{func(shard uint16) bool { return shard == own }, everyShard} {
+		r, err := s.reader(present.horizons(awaited))
+		if err != nil {
+			return nil, nil, err
+		} else if jobs, reach, err = r.Jobs(ctx, id, proved); err != nil {
+			return nil, nil, err
+		}
+		if lacks, _ = reach.CoversJobs(jobs); !lacks.Behind && (len(jobs) == 0 || !jobs[len(jobs)-1].Spent.Partial) {
+			break
+		}
 	}
-	current := make([]bool, len(s.shards))
-	var all sync.WaitGroup
-	for _, k := range s.shards {
-		all.Go(func() {
-			horizon, sure := s.witnesses.horizon(ctx, k.shard)
-			current[k.shard] = sure && k.await(ctx, horizon)
-		})
+	if lacks.Behind && len(jobs) > 0 {
+		return nil, nil, refusal{books.Unavailable, fmt.Errorf("it has yet to catch up with shard %d, where the id may have been used again", own)}
 	}
-	all.Wait()
-	return current[shard]
+	return jobs, reach, nil
 }
 
 // replier sends one answer.

@@ -97,10 +97,12 @@ func (s shelf) save(f *footer, content []byte) error {
 }
 
 // tidy merges what is due, and deletes the volumes that are replaced or ended before a time. A crash leaves all or none of a merge, beside its parts.
-func (s shelf) tidy(ctx context.Context, a *archive.Archive, shard uint16, expired time.Time) error {
+// It tells expiring the last batch of each volume that is about to go for its age.
+func (s shelf) tidy(ctx context.Context, a *archive.Archive, shard uint16, expired time.Time, expiring func(last uint64)) error {
 	for {
 		volumes, drop, err := s.list()
 		for len(volumes) > 1 && volumes[0].to < expired.Unix() {
+			expiring(volumes[0].Last)
 			drop, volumes = append(drop, volumes[0]), volumes[1:]
 		}
 		for _, v := range drop {

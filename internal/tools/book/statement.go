@@ -1,14 +1,12 @@
 package book
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"slices"
 
 	"github.com/lockledger/lockledger/internal/protocol/books"
-	"github.com/lockledger/lockledger/internal/protocol/feed"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -20,19 +18,14 @@ const (
 )
 
 // Statement gives each line of the period in order. With Around it gives a run of consecutive writes, which may begin before the period and end after it.
-// Without an end, the period ends with the book, unless the rest of the log is quick to replay.
 func (r *Reader) Statement(ctx context.Context, q books.Question, each func(*books.Line) error) (*books.Reach, error) {
 	if err := books.CheckName(q.Name); err != nil {
 		return nil, err
 	}
-	w := &walk{Reader: r, Question: q, each: each, search: search{keys: map[string]bool{q.Name: true}}}
-	w.Shard = r.Archive.File().ShardOf([]byte(q.Name))
-	pieces, err := r.pieces(w.Shard)
+	w := &walk{course: r.course(q), each: each, search: search{keys: map[string]bool{q.Name: true}}}
+	pieces, err := r.needed(w.Shard)
 	if err != nil {
 		return nil, err
-	}
-	if n := len(pieces) - 1; q.To == 0 && n > 0 && pieces[n].booked == nil && pieces[n].cost > cheap && pieces[n-1].booked != nil {
-		pieces, w.Unread = pieces[:n], true
 	}
 	first, end := overlapping(pieces, q.Period)
 	for w.begun = q.After.Batch != 0; first < end-1 && pieces[first].Last < q.After.Batch; {
@@ -45,7 +38,7 @@ func (r *Reader) Statement(ctx context.Context, q books.Question, each func(*boo
 		w.until = q.To + int64(wire.ClocksAgree)
 	}
 	if w.earlier = pieces[:first]; first > 0 {
-		w.next, w.Time = pieces[first-1].Last+1, pieces[first-1].times.Latest
+		w.skip(pieces[first-1])
 	}
 	err = w.read(ctx, pieces[first:end])
 	for ; err == nil && end < len(pieces) && w.wantsMore(pieces[end]); end++ {
@@ -57,23 +50,21 @@ func (r *Reader) Statement(ctx context.Context, q books.Question, each func(*boo
 	if errors.Is(err, errFound) { // a gap
 		err = w.flush(ctx)
 	}
+	w.Gaps = append(w.Gaps, w.undated...)
 	return &w.Reach, err
 }
 
 // walk goes through one record's writes.
 type walk struct {
-	*Reader
-	books.Question
-	books.Reach
+	course
 	search
 	each func(*books.Line) error
 
 	earlier []piece // than those that it reads
-	next    uint64  // the batch that follows the last volume, or zero
-	open    []pin   // of the record, after that
 	found   []*commit
 	last    *books.Write // that was found
 	unsure  int          // how many of the Gaps may hide no write
+	undated []books.When // further gaps, in other shards
 	begun   bool         // a line has been given
 	// outside has the writes since the last of the period, or the last few before the first.
 	outside []*books.Line
@@ -83,7 +74,9 @@ type walk struct {
 
 func (w *walk) read(ctx context.Context, pieces []piece) error {
 	err := volumes(ctx, w.Reader, pieces, w.search, func(v *volume) ([]int64, error) { return v.pagesOf(w.Name) }, func(v *volume, pages []int64) error {
-		w.enter(v)
+		if w.enter(v.asked.First, v.times) {
+			w.unsure++
+		}
 		pages, err := v.from(w.After.Batch, pages)
 		if err != nil {
 			return err
@@ -104,30 +97,6 @@ func (w *walk) read(ctx context.Context, pieces []piece) error {
 	return w.flush(ctx)
 }
 
-// enter notes any gap before a volume.
-func (w *walk) enter(v *volume) {
-	if gap := (books.When{Earliest: w.Time, Latest: v.times.Earliest}); v.asked.First > max(w.next, w.firstBatch()) && w.Has(gap) {
-		w.Gaps, w.unsure = append(w.Gaps, gap), w.unsure+1
-	}
-}
-
-// firstBatch allows for a restored log, which has no batch 1.
-func (r *Reader) firstBatch() uint64 { return 1 + uint64(min(r.Archive.File().Incarnation, 1)) }
-
-func (w *walk) leave(v *volume) error {
-	if w.next, w.Mark, w.Time = v.asked.Last+1, v.tip, v.end; v.asked.Last < v.Last {
-		w.Mark, w.Time = feed.Mark{Batch: v.asked.Last}, v.times.Earliest
-	}
-	if w.Current = v.current || w.CurrentAt != 0; len(w.Archive.File().Shards) == 1 {
-		return nil
-	}
-	open, err := v.openPins()
-	w.open = slices.DeleteFunc(open, func(p pin) bool {
-		return !slices.ContainsFunc(p.names, func(name []byte) bool { return bytes.Equal(name, []byte(w.Name)) })
-	})
-	return err
-}
-
 func (w *walk) add(ctx context.Context, m *commit) error {
 	write := m.write(w.Name)
 	if write == nil { // the name is also a leg's digest
@@ -140,7 +109,7 @@ func (w *walk) add(ctx context.Context, m *commit) error {
 	if index := m.seal.Batch().Index; index < w.After.Batch || index == w.After.Batch && write.Version() <= w.After.Version {
 		w.Gaps = nil
 		return nil
-	} else if w.UpToGap && len(w.Lacks(w.Period)) > 0 {
+	} else if lacks, _ := w.Covers(w.Period); w.UpToGap && len(lacks.Gaps) > 0 {
 		return errFound
 	}
 	if w.found = append(w.found, m); len(w.found) < joinedAtOnce {
@@ -159,13 +128,23 @@ func (w *walk) flush(ctx context.Context) error {
 	for i := 0; err == nil && i < len(transfers); i++ {
 		t := &transfers[i]
 		l := t.line(t.own, t.own.write(w.Name))
-		if t.home != nil { // or else its date is unknown
+		if t.home != nil {
 			l.When = w.Place(l.When)
+		} else {
+			w.noteUndated(t.own.decided())
 		}
 		err = w.give(ctx, l)
 	}
 	w.found = nil
 	return err
+}
+
+// noteUndated counts the log that lacks a line's decision as a gap, if that alone would tell whether the line is of the period.
+func (w *walk) noteUndated(decided books.When) {
+	if w.Overlaps(decided) && (decided.Earliest < w.From || w.EndsBy(decided.Latest)) {
+		decided.Earliest = max(decided.Earliest, 1)
+		w.undated = append(w.undated, decided)
+	}
 }
 
 func (w *walk) give(ctx context.Context, l *books.Line) error {
@@ -269,17 +248,8 @@ func (w *walk) wantsMore(next piece) bool {
 	return w.Around && !w.closed && len(w.outside) < mostAround && next.First == w.next && next.cost <= cheap
 }
 
-// settled is the earliest that a later write can be dated.
-func (w *walk) settled() int64 {
-	t := w.Time
-	for _, p := range w.open {
-		t = min(t, p.since)
-	}
-	return t
-}
-
 func (w *walk) finish(ctx context.Context) error {
-	if err := w.settlePins(ctx); err != nil || !w.Around {
+	if err := w.end(ctx); err != nil || !w.Around {
 		return err
 	} else if err := w.begin(ctx, nil); err != nil {
 		return err
@@ -296,45 +266,4 @@ func (w *walk) finish(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-// settlePins takes the reach back to before a decision whose write is yet to come, or to where a home's log ends.
-func (w *walk) settlePins(ctx context.Context) error {
-	legs := map[string]books.When{}
-	for _, p := range w.open {
-		if !w.EndsBy(p.since - int64(wire.ClocksAgree)) {
-			legs[string(p.leg[:])] = books.When{Earliest: max(p.since, w.From), Latest: w.Time}
-		}
-	}
-	decided, err := w.findLegs(ctx, legs, anyDecision, func(shard int) bool { return shard != int(w.Shard) })
-	for _, home := range decided {
-		w.Time, w.Current = min(w.Time, home.when.Earliest), w.Current && w.CurrentAt != 0 && home.when.Earliest > w.CurrentAt
-	}
-	for shard := range uint16(len(w.Archive.File().Shards)) {
-		if err != nil || len(decided) == len(legs) || shard == w.Shard {
-			continue
-		}
-		var pieces []piece
-		if pieces, err = w.pieces(shard); len(pieces) == 0 {
-			w.Time = w.settled()
-		} else if last := pieces[len(pieces)-1]; !last.live() {
-			var end int64
-			end, err = w.endOf(ctx, last)
-			w.Time = min(w.Time, max(end, w.settled()))
-		}
-	}
-	return err
-}
-
-// endOf returns the time of a piece's last batch.
-func (r *Reader) endOf(ctx context.Context, p piece) (int64, error) {
-	if p.booked == nil {
-		return p.times.Latest, nil
-	}
-	opened, err := r.open(ctx, p, search{})
-	if len(opened) == 0 {
-		return 0, err
-	}
-	defer closeAll(opened)
-	return opened[0].end, nil
 }

@@ -141,8 +141,6 @@ type volume struct {
 	asked archive.Batches
 	// booked is false for a replay's, which has only the commits that were asked for.
 	booked bool
-	// current is set if it ends with the last batch that the witnesses had.
-	current bool
 }
 
 func openVolume(path string) (*volume, error) {
