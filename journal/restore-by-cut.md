@@ -103,14 +103,14 @@ A ledger that gave only a batch's last write would save that.
 
 `--to-end` looks up one more cut. Each shard's archive ends at a moment of its own, so one shard may have a transfer's write while another lacks its decision.
 Every shard starts at its last batch, and goes back to before its first batch that cites one outside the cut, until none does. The union of two whole cuts is whole, so there is one greatest, and this finds it.
-The cut then passes the same check by the ledgers' cites as one that was typed.
+Cites say too much, so [a replay of what that leaves out](bugs/to-end-drops-writes-after-a-refusal.md) then adds the batches that halve no transfer.
 
 | question | chosen | lost, and why |
 |---|---|---|
 | One shard's archive goes on longer, with no transfer in between | Keep it, and print when each shard ends | Ending all shards at one time, as `--cut` demands. That throws away acknowledged writes, and brings none back. |
 | The same cut, given as `--cut` | Accepted, though its shards end apart | Giving sites `--to-end`. The printed cut would then be one that `restore` refuses. |
 | A gap or damage, with log after it | Refuse, and print the cut before it | Stopping there with a note. Hours of log would be dropped with status 0, though a later backup may reach them. |
-| Which cites count | Those in the log's bytes | Those that the ledgers ran. That is exact, but a ledger cannot go back, so each step back would replay a shard. Too many cites only make the cut earlier. |
+| Which cites count | Those in the log's bytes | Those that the ledgers ran. That is exact, but a ledger cannot go back, so each step back would replay a shard. Too many cites only make that first cut earlier. |
 
 I expected to lose a few batches at most ends. With three shards under transfers, two runs lost none: one killed every node, and one stopped the archive first.
 

@@ -37,16 +37,21 @@ func TestReleasedArchivesAreRestoredByCut(t *testing.T) {
 		}
 		for some := range slices.Chunk(writes, len(writes)/6) {
 			w := some[len(some)-1]
-			ledgers := []*ledger.Ledger{ledger.New(file, 0), ledger.New(file, 1)}
+			var ledgers []*ledger.Ledger // the first, which are replayed to the cut
+			load := func() ([]*ledger.Ledger, error) {
+				fresh := []*ledger.Ledger{ledger.New(file, 0), ledger.New(file, 1)}
+				ledgers = append(ledgers, fresh...)
+				return fresh, nil
+			}
 			if w.Cut.IsZero() {
-				_, err := follow.Reach(t.Context(), file, ledgers, nil, kept.Log, follow.Target{Cut: beyondTheOtherShard(t, scope, w)})
+				_, err := follow.Reach(t.Context(), file, load, nil, kept.Log, follow.Target{Cut: beyondTheOtherShard(t, scope, w)})
 				r, _ := ledgers[w.Shard].Record([]byte(w.Record))
 				if err != nil && !errors.As(err, new(*follow.Refusal)) || ledgers[w.Shard].Tip().Index != w.Batch-1 || r.After.Version >= w.Version {
 					t.Errorf("%s: the replay up to %+v has version %d (%v)", name, w, r.After.Version, err)
 				}
 				continue
 			}
-			cut, err := follow.Reach(t.Context(), file, ledgers, nil, kept.Log, follow.Target{Cut: w.Cut})
+			cut, err := follow.Reach(t.Context(), file, load, nil, kept.Log, follow.Target{Cut: w.Cut})
 			if err != nil {
 				t.Errorf("%s: the cut before %+v: %v", name, w, err)
 				continue

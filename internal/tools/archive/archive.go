@@ -47,6 +47,8 @@ type Archive struct {
 	// early, if set, says whether a replay may start at a span.
 	early  func(shard uint16, r run, s span) bool
 	checks bool // see Checked
+	// unlisted has, by shard, the log files that reach past the index. See WithUnlisted.
+	unlisted map[uint16]run
 }
 
 // Open opens an archive of the cluster that file describes. It is that file, and

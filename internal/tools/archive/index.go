@@ -65,7 +65,7 @@ func (a *Archive) index(shard uint16) (runs []run, err error) {
 			return nil, fmt.Errorf("%s lists no state for the batches after %d", a.path(shard, "index"), r.Base)
 		}
 	}
-	return runs, err
+	return a.addUnlisted(shard, runs), err
 }
 
 // list returns the numbers in the names of one kind of file, ascending.

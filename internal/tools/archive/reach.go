@@ -24,6 +24,9 @@ func (a *Archive) Reach(ctx context.Context, target follow.Target) (_ *follow.Cu
 	if n := len(target.Cut.Shards); n != 0 && n != len(a.file.Shards) {
 		return nil, fmt.Errorf("that cut is of another cluster, or was not copied whole: its shards are %d, and the archive's %d", n, len(a.file.Shards))
 	}
+	if a, err = a.WithUnlisted(ctx); err != nil {
+		return nil, err
+	}
 	if target.Listed, err = a.Ends(); err != nil {
 		return nil, err
 	}
@@ -39,20 +42,24 @@ func (a *Archive) Reach(ctx context.Context, target follow.Target) (_ *follow.Cu
 	if moment.IsZero() {
 		moment = a.earliest(ctx, ends)
 	}
-	ledgers, passes := make([]*ledger.Ledger, len(ends)), make([]pass, len(ends))
-	var group errgroup.Group
-	for shard := range uint16(len(ends)) {
-		group.Go(func() (err error) {
-			if passes[shard], err = a.passOf(shard, moment, ends[shard], !target.Until.IsZero()); err == nil {
-				ledgers[shard], err = a.base(shard, passes[shard].base)
-			}
-			return err
-		})
+	passes := make([]pass, len(ends))
+	for shard := range passes {
+		if passes[shard], err = a.passOf(uint16(shard), moment, ends[shard], !target.Until.IsZero()); err != nil {
+			return nil, err
+		}
 	}
-	if err := group.Wait(); err != nil {
-		return nil, err
+	load := func() ([]*ledger.Ledger, error) {
+		ledgers := make([]*ledger.Ledger, len(passes))
+		var group errgroup.Group
+		for shard, p := range passes {
+			group.Go(func() (err error) {
+				ledgers[shard], err = a.base(uint16(shard), p.base)
+				return err
+			})
+		}
+		return ledgers, group.Wait()
 	}
-	cut, err := follow.Reach(ctx, a.file, ledgers, nil, func(shard uint16, after uint64) (follow.Source, error) {
+	cut, err := follow.Reach(ctx, a.file, load, nil, func(shard uint16, after uint64) (follow.Source, error) {
 		source, err := a.Log(shard, after)
 		if err != nil || target.Until.IsZero() {
 			return source, err

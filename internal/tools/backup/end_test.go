@@ -8,7 +8,9 @@ import (
 	"testing"
 
 	"github.com/lockledger/lockledger/internal/core/ledger"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
 	"github.com/lockledger/lockledger/internal/tools/archive"
+	"github.com/lockledger/lockledger/internal/tools/archive/archivetest"
 	"github.com/lockledger/lockledger/internal/tools/follow"
 	"github.com/lockledger/lockledger/internal/tools/follow/followtest"
 )
@@ -50,4 +52,33 @@ func TestNeitherAGapNorDamagePassesForTheEndOfAnArchive(t *testing.T) {
 	damaged := filepath.Join(dir, "shard-0", fmt.Sprintf("log-%012d", last))
 	check(t, os.Truncate(damaged, 40))
 	refused(damaged)
+}
+
+func TestARestoreReadsTheLogThatAnOlderIndexLacks(t *testing.T) {
+	d := newJobLog(t)
+	d.Put(1, "in the backup", "v")
+	d.backUp()
+	log := followtest.Source{followtest.Stretch(d.Log, 1, len(d.Batches))}
+	shape := archivetest.Shape{PerFile: 1, PerSpan: 9}
+	dir := archivetest.Write(t, d.File, shape, log)
+	index := filepath.Join(dir, "shard-0", "index")
+	older, err := os.ReadFile(index)
+	check(t, err)
+	var files []string
+	for n := range wire.ShortID(2) {
+		first := len(d.Batches) + 1
+		d.Put(2+n, fmt.Sprint("later ", n), "v")
+		log, files = append(log, followtest.Stretch(d.Log, first, len(d.Batches))), append(files, filepath.Join(dir, "shard-0", fmt.Sprintf("log-%012d", first)))
+	}
+	archivetest.Extend(t, dir, d.File, shape, log)
+	check(t, os.WriteFile(index, older, 0o600))
+	if b, err := OpenUntil(t.Context(), d.backup, dir, follow.Target{ToEnd: true}); err != nil || b.Records != 3 {
+		t.Errorf("the whole log gives %+v, %v", b, err)
+	}
+	for _, spoil := range []func() error{func() error { return os.Truncate(files[1], 40) }, func() error { return os.Remove(files[0]) }} {
+		check(t, spoil())
+		if b, err := OpenUntil(t.Context(), d.backup, dir, follow.Target{ToEnd: true}); err == nil || !strings.Contains(err.Error(), "--cut ") {
+			t.Errorf("a copy that was cut off gives %+v, %v", b, err)
+		}
+	}
 }

@@ -3,10 +3,12 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
 	"path/filepath"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/base/sig"
+	"github.com/lockledger/lockledger/internal/core/ledger"
 	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/tools/archive"
@@ -35,6 +37,9 @@ func OpenUntil(ctx context.Context, path, archiveDir string, target follow.Targe
 	if err != nil {
 		return nil, err
 	}
+	if kept, err = kept.WithUnlisted(ctx); err != nil {
+		return nil, err
+	}
 	if target.ToEnd {
 		if target.Listed, err = kept.Ends(); err != nil {
 			return nil, err
@@ -44,11 +49,17 @@ func OpenUntil(ctx context.Context, path, archiveDir string, target follow.Targe
 	if err != nil {
 		return nil, err
 	}
-	if signed, err = readSigned(path); err != nil { // those ledgers have gone past the cut
-		return nil, err
+	load := func() ([]*ledger.Ledger, error) { // those ledgers have gone past the cut
+		again, err := readSigned(path)
+		if err != nil {
+			return nil, err
+		} else if again.sum != signed.sum {
+			return nil, fmt.Errorf("%s has changed while it was read", path)
+		}
+		return again.ledgers, nil
 	}
 	target.KeepsID = stopped.keeps
-	cut, err := follow.Reach(ctx, file, signed.ledgers, signed.vouchers, kept.Log, target)
+	cut, err := follow.Reach(ctx, file, load, signed.vouchers, kept.Log, target)
 	if err != nil {
 		return nil, err
 	}

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lockledger/lockledger/internal/core/ledger"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/feed"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -50,7 +49,7 @@ func (a *archived) until(t *testing.T, moment time.Time) (*follow.Cut, error) {
 }
 
 func (a *archived) restore(t *testing.T, target follow.Target) (*follow.Cut, error) {
-	return follow.Reach(t.Context(), a.File, []*ledger.Ledger{ledger.New(a.File, 0), ledger.New(a.File, 1)}, nil,
+	return follow.Reach(t.Context(), a.File, followtest.FromTheStart(a.File), nil,
 		func(shard uint16, after uint64) (follow.Source, error) { return a.stretches[shard].After(after), nil }, target)
 }
 

@@ -116,9 +116,13 @@ func (l *timeline) backedUp(t *testing.T) *ledger.Ledger {
 	return backup
 }
 
+func (l *timeline) load(t *testing.T) follow.Load {
+	return func() ([]*ledger.Ledger, error) { return []*ledger.Ledger{l.backedUp(t)}, nil }
+}
+
 // restore returns the count in a cut.
 func (l *timeline) restore(t *testing.T, target follow.Target) (int, error) {
-	cut, err := follow.Reach(t.Context(), l.File, []*ledger.Ledger{l.backedUp(t)}, nil, func(_ uint16, after uint64) (follow.Source, error) { return l.stretches.After(after), nil }, target)
+	cut, err := follow.Reach(t.Context(), l.File, l.load(t), nil, func(_ uint16, after uint64) (follow.Source, error) { return l.stretches.After(after), nil }, target)
 	if err != nil {
 		return 0, err
 	}

@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/lockledger/lockledger/internal/protocol/feed"
 )
 
 // This file finds the last cut in an archive. Each shard's log ends at a moment of its own, so one may have half of a transfer
-// that another never got. It is taken back to before its first batch that depends on a missing one, and so on until none does.
+// that another never got. It is taken back to before its first batch that cites a missing one, and so on until none does.
+// That cut is whole. halves.go then adds what it has left out without need.
 
 // End is how one shard's archive ends, and how much of it the last cut keeps.
 type End struct {
@@ -20,30 +22,52 @@ type End struct {
 	Needs *BatchID
 
 	keep feed.Mark
-	why  error // no more can be read
+	time time.Time // of Last, at the earliest
+	why  error     // no more can be read
 }
 
-// findEnd returns the last cut, and how it ends in each shard.
-func (t *tracks) findEnd(ctx context.Context) (cut feed.CutID, _ []End, _ error) {
+func cutOf(ends []End) (cut feed.CutID) {
+	for _, e := range ends {
+		cut.Shards = append(cut.Shards, e.keep)
+	}
+	return cut
+}
+
+func sameCut(a, b []End) bool { return slices.Equal(cutOf(a).Shards, cutOf(b).Shards) }
+
+// findEnd returns how the last cut ends in each shard. byClocks keeps more if only the witnesses' times show a cite to be false.
+func (t *tracks) findEnd(ctx context.Context) (sure, byClocks []End, _ error) {
+	ends, err := t.endByCites(ctx)
+	if err != nil || !slices.ContainsFunc(ends, func(e End) bool { return e.Needs != nil }) {
+		return ends, ends, err
+	}
+	all, err := t.readTails(ctx, ends)
+	if _, broken := errors.AsType[*Fault](err); broken { // a restore may still end before that batch
+		return ends, ends, nil
+	} else if err != nil {
+		return nil, nil, err
+	}
+	return all.extend(ends, false), all.extend(ends, true), nil
+}
+
+// endByCites finds the last cut that has all that it cites.
+func (t *tracks) endByCites(ctx context.Context) ([]End, error) {
 	ends := make([]End, len(t.all))
 	_ = t.each(func(k *track) error {
 		e := &ends[k.shard]
 		e.keep = feed.MarkOf(k.start, k.base.Hash)
-		e.why = t.read(ctx, k, func(b scanned) { e.keep = feed.MarkOf(b.Header.Index, b.Position.Hash) })
+		e.why = t.read(ctx, k, func(b scanned) { e.keep, e.time = feed.MarkOf(b.Header.Index, b.Position.Hash), b.when().Earliest })
 		e.Last = e.keep.Batch
 		return nil
 	})
 	for moved := len(ends) > 1; moved; {
 		before := slices.Clone(ends)
 		if err := t.each(func(k *track) error { return t.takeBack(ctx, k, before, &ends[k.shard]) }); err != nil {
-			return cut, nil, err
+			return nil, err
 		}
-		moved = !slices.EqualFunc(before, ends, func(a, b End) bool { return a.keep == b.keep })
+		moved = !sameCut(before, ends)
 	}
-	for _, e := range ends {
-		cut.Shards = append(cut.Shards, e.keep)
-	}
-	return cut, ends, context.Cause(ctx)
+	return ends, context.Cause(ctx)
 }
 
 // takeBack ends a shard before its first batch with a cite beyond what another keeps, unless the archive shows that cite to be false.
@@ -60,8 +84,7 @@ func (t *tracks) takeBack(ctx context.Context, k *track, ends []End, e *End) err
 		if _, known := citedBack[c.shard]; !known {
 			citedBack[c.shard], err = t.lastCited(ctx, t.all[c.shard], k, batch)
 		}
-		// ruleOut dates a cite by the next look, and must come to the same answer.
-		return citedBack[c.shard] < min(k.nextLook(batch), e.keep.Batch), err
+		return citedBack[c.shard] < batch, err
 	}
 	s, err := t.scan(k.shard, k.start)
 	for err == nil && s.at < e.keep.Batch {
@@ -83,11 +106,13 @@ func (t *tracks) takeBack(ctx context.Context, k *track, ends []End, e *End) err
 }
 
 // aimAtEnd makes the last cut the target. It fails if the archive goes on after a gap or damage, since that cut would then drop log that exists.
-func (t *tracks) aimAtEnd(ctx context.Context) (err error) {
-	if t.target.Cut, t.ends, err = t.findEnd(ctx); err != nil {
+func (t *tracks) aimAtEnd(ctx context.Context) error {
+	ends, byClocks, err := t.findEnd(ctx)
+	if err != nil {
 		return err
 	}
-	return t.each(func(k *track) error {
+	t.target.Cut, t.ends = cutOf(ends), ends
+	err = t.each(func(k *track) error {
 		e, listed := t.ends[k.shard], t.target.Listed[k.shard]
 		switch {
 		case errors.Is(e.why, errOtherHistory):
@@ -100,22 +125,30 @@ func (t *tracks) aimAtEnd(ctx context.Context) (err error) {
 		return fmt.Errorf("the archive goes up to batch %d, but cannot be replayed after batch %d: %w\nGive a later backup, another copy of the archive, or this cut:\n"+
 			"  --cut %v   keeps what comes before that", listed, e.Last, e.why, t.target.Cut)
 	})
+	if err != nil || sameCut(ends, byClocks) {
+		return err
+	}
+	return fmt.Errorf("a transfer cites a batch that the archive lacks, though that shard's log goes on for over a second after it. "+
+		"Either its worker cites falsely, or the shards' clocks disagree\nChoose one of these cuts:\n"+
+		"  --cut %v   ends before that transfer\n  --cut %v   keeps the later writes too, and halves an honest worker's transfer only if the clocks were wrong", t.target.Cut, cutOf(byClocks))
 }
 
 // isEnd reports whether the target is the last cut. Its shards need not end together, since no cut has more of any.
 func (t *tracks) isEnd(ctx context.Context) bool {
-	cut, ends, err := t.findEnd(ctx)
-	if err == nil && slices.Equal(cut.Shards, t.target.Cut.Shards) {
-		t.ends = ends
+	sure, byClocks, err := t.findEnd(ctx)
+	for _, ends := range [][]End{byClocks, sure} {
+		if err == nil && slices.Equal(cutOf(ends).Shards, t.target.Cut.Shards) {
+			t.ends = ends
+		}
 	}
 	return t.ends != nil
 }
 
 // offerEnd adds the last cut to the error for a target that lies beyond the archive.
 func (t *tracks) offerEnd(ctx context.Context, why error) error {
-	cut, _, err := t.findEnd(ctx)
+	ends, _, err := t.findEnd(ctx)
 	if err != nil {
 		return errors.Join(why, err)
 	}
-	return fmt.Errorf("%w\nTo keep all that it has, give --to-end, or this cut:\n  --cut %v", why, cut)
+	return fmt.Errorf("%w\nTo keep all that it has, give --to-end, or this cut:\n  --cut %v", why, cutOf(ends))
 }

@@ -1,11 +1,16 @@
 package follow_test
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
+	"github.com/lockledger/lockledger/internal/protocol/feed"
+	"github.com/lockledger/lockledger/internal/protocol/lock"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
 	"github.com/lockledger/lockledger/internal/tools/follow"
 )
 
@@ -17,14 +22,20 @@ func (a *archived) end() follow.Target {
 func TestTheEndOfAnArchiveHasAllButHalfATransfer(t *testing.T) {
 	a := newArchived(t)
 	first := len(a.Disks[0].Batches)
-	a.Transfer(func(int) { a.pass(time.Millisecond) })
+	var steps []int
+	a.Transfer(func(shard int) {
+		steps = append(steps, len(a.Disks[shard].Batches))
+		a.pass(time.Millisecond)
+	})
 	a.Put(0, 8, "{"+a.Names[0]+"}/later", "x")
 	a.pass(time.Millisecond)
 	all := a.stretches
+	// A whole cut has the pin if it has the decision, the decision if it has the pin's write, and that write if the home has forgotten it.
+	pinned, decided, written, forgotten := steps[1], steps[2], steps[3], steps[4]
 	var whole [][2]uint64
 	for home := first; home <= len(all[0]); home++ {
 		for pin := first; pin <= len(all[1]); pin++ {
-			if _, err := a.restore(t, a.cutAt(home, pin)); err == nil || !strings.Contains(err.Error(), "halve") {
+			if (home < decided || pin >= pinned) && (pin < written || home >= decided) && (home < forgotten || pin >= written) {
 				whole = append(whole, [2]uint64{uint64(home), uint64(pin)})
 			}
 		}
@@ -77,20 +88,48 @@ func TestTheEndOfAnArchiveKeepsAShardThatGoesOnLonger(t *testing.T) {
 	}
 }
 
-func TestAFalseCiteCostsTheEndOfAnArchiveNothingOnceItIsShownFalse(t *testing.T) {
+func TestAFalseCiteCostsTheEndOfAnArchiveNothing(t *testing.T) {
 	a := newArchived(t)
 	a.citeAhead(1_000_000)
-	lied := uint64(len(a.Disks[0].Batches))
+	a.Put(0, 8, a.Names[0], "later")
 	a.pass(time.Millisecond)
-	if cut, err := a.restore(t, a.end()); err != nil || cut.Batches[0] != lied-1 {
+	if cut, err := a.restore(t, a.end()); err != nil || !slices.Equal(cut.Batches, a.end().Listed) || a.Values(cut)[0] != "later" {
 		t.Fatalf("while the cite may be true: %+v, %v", cut, err)
-	}
-	for range 400 {
-		a.pass(time.Millisecond)
 	}
 	a.Transfer(a.keep)
 	if cut, err := a.restore(t, a.end()); err != nil || !slices.Equal(cut.Batches, a.end().Listed) || a.Values(cut) != after {
 		t.Errorf("after a later transfer: %+v, %v", cut, err)
+	}
+}
+
+// An altered worker writes its pin with no decision, and cites one that is yet to come. Only the clocks tell that from a short archive.
+func TestAFalseHalfOfATransferLeavesTheChoiceToTheOperator(t *testing.T) {
+	a := newArchived(t)
+	pin, op, lie := a.Disks[1].Worker(2), lt.Acquire(1, lock.Exclusive, "{"+a.Names[1]+"}/own"), a.Cite(0)
+	op.Verb, op.Across, lie.Number = wire.Pin, &wire.Across{Home: wire.Ref{Session: pin.ID, Op: 1}}, lie.Number+1_000_000
+	a.Disks[1].Stamp(pin.Frame(op))
+	a.Disks[1].Stamp(pin.Frame(lie, lt.Commit(1, "half")))
+	a.Put(1, 8, a.Names[1], "later")
+	a.pass(2 * time.Second)
+	a.pass(time.Millisecond)
+	_, err := a.restore(t, a.end())
+	if err == nil {
+		t.Fatal("no choice is offered")
+	}
+	var got []string
+	for _, offer := range regexp.MustCompile(`--cut (\S+)`).FindAllStringSubmatch(err.Error(), -1) {
+		var at feed.Cursor
+		if err := at.UnmarshalText([]byte(offer[1])); err != nil {
+			t.Fatal(err)
+		}
+		cut, err := a.restore(t, follow.Target{Cut: at.Cut})
+		if err != nil {
+			t.Fatal(err)
+		}
+		got = append(got, a.Values(cut)[1])
+	}
+	if !slices.Equal(got, []string{"before", "later"}) {
+		t.Errorf("the cuts that are offered have %q: %v", got, err)
 	}
 }
 

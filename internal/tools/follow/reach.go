@@ -26,6 +26,9 @@ var (
 // Logs gives a shard's log after any batch.
 type Logs func(shard uint16, after uint64) (Source, error)
 
+// Load gives each shard's ledger as a backup has it. Each call makes new ones.
+type Load func() ([]*ledger.Ledger, error)
+
 // Target says where a replay from a backup ends: at a cut, at the one that is looked up for a time, or at the archive's last.
 type Target struct {
 	Cut   feed.CutID
@@ -44,11 +47,15 @@ type Target struct {
 }
 
 // Reach replays a backup's ledgers to exactly the target. If that names no one cut, or one that halves a transfer or is not of one moment, the error is a *Refusal.
-func Reach(ctx context.Context, file *cluster.File, ledgers []*ledger.Ledger, vouchers []Vouchers, logs Logs, target Target) (*Cut, error) {
+func Reach(ctx context.Context, file *cluster.File, load Load, vouchers []Vouchers, logs Logs, target Target) (*Cut, error) {
+	ledgers, err := load()
+	if err != nil {
+		return nil, err
+	}
 	if n := len(target.Cut.Shards); n != 0 && n != len(ledgers) {
 		return nil, fmt.Errorf("that cut is of another cluster, or was not copied whole: its shards are %d, and the backup's %d", n, len(ledgers))
 	}
-	t := &tracks{file: file, logs: logs, target: target, liars: map[wire.SessionID]bool{}}
+	t := &tracks{file: file, load: load, logs: logs, target: target, liars: map[wire.SessionID]bool{}}
 	for shard, l := range ledgers {
 		source, err := logs(uint16(shard), l.Tip().Index)
 		if err != nil {
@@ -62,9 +69,8 @@ func Reach(ctx context.Context, file *cluster.File, ledgers []*ledger.Ledger, vo
 	if target.Inside != nil {
 		return nil, t.refuseInside(ctx, *target.Inside)
 	}
-	err := t.reach(ctx)
-	if err == nil {
-		err = t.ruleOut(ctx, vouchers)
+	if err = t.reach(ctx); err == nil {
+		err = t.keepWhole(ctx, vouchers)
 	}
 	if err == nil {
 		err = t.lookBeyond(ctx)
@@ -83,6 +89,7 @@ func Reach(ctx context.Context, file *cluster.File, ledgers []*ledger.Ledger, vo
 
 type tracks struct {
 	file   *cluster.File
+	load   Load
 	logs   Logs
 	target Target
 	all    []*track
@@ -148,10 +155,28 @@ func (t *tracks) reach(ctx context.Context) error {
 		k.digests = digests{tracks: t, shard: k.shard, after: k.goal}
 		return err
 	})
-	for moved := true; moved && err == nil; {
+	if err != nil {
+		return err
+	}
+	return t.each(t.advance)
+}
+
+// keepWhole goes on to the batches that the cut cites, or refuses it. The last cut has each transfer whole, whatever it cites.
+func (t *tracks) keepWhole(ctx context.Context, vouchers []Vouchers) error {
+	if t.ends != nil {
+		return nil
+	}
+	moved, err := t.followCites(ctx)
+	for moved && err == nil {
 		if err = t.each(t.advance); err == nil {
 			moved, err = t.followCites(ctx)
 		}
+	}
+	if err == nil {
+		err = t.ruleOut(ctx, vouchers)
+	}
+	if err != nil && !t.target.Cut.IsZero() && t.isEnd(ctx) {
+		return nil
 	}
 	return err
 }

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lockledger/lockledger/internal/core/ledger"
 	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/feed"
 	"github.com/lockledger/lockledger/internal/tools/follow"
@@ -172,14 +171,13 @@ func TestAMomentThatTheLogHasNotSurelyPassedIsRefused(t *testing.T) {
 func TestACutNeedsNoLogFromBeforeTheBackup(t *testing.T) {
 	s := newStages(t, true, 0, 0, 0)
 	s.backup = s.backups[1]
-	backup := s.backedUp(t)
 	logs := func(_ uint16, after uint64) (follow.Source, error) {
 		if after < s.backup {
 			return nil, errors.New("that log is damaged")
 		}
 		return s.stretches.After(after), nil
 	}
-	cut, err := follow.Reach(t.Context(), s.File, []*ledger.Ledger{backup}, nil, logs, follow.Target{Until: s.moments[1]})
+	cut, err := follow.Reach(t.Context(), s.File, s.load(t), nil, logs, follow.Target{Until: s.moments[1]})
 	if err != nil || cut.ID.String() != s.cutAfter(s.counts[1]).String() {
 		t.Errorf("got %+v (%v), want the cut after %d writes", cut, err, s.counts[1])
 	}

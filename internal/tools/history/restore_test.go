@@ -195,11 +195,7 @@ func (w *world) Runs(shard uint16, f func(*ledger.Ledger, follow.Source) error) 
 // restore returns the records that a cut has, and fails the test unless it has each job whole and names its edges truly.
 func (w *world) restore(t *testing.T, writes []history.Write, target follow.Target) (kept map[string]bool, _ error) {
 	t.Helper()
-	var ledgers []*ledger.Ledger
-	for _, s := range w.shards {
-		ledgers = append(ledgers, ledger.New(w.File, s.Shard))
-	}
-	cut, err := follow.Reach(t.Context(), w.File, ledgers, nil, func(shard uint16, after uint64) (follow.Source, error) {
+	cut, err := follow.Reach(t.Context(), w.File, followtest.FromTheStart(w.File), nil, func(shard uint16, after uint64) (follow.Source, error) {
 		return w.shards[shard].stretches.After(after), nil
 	}, target)
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	"github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
 	"github.com/lockledger/lockledger/internal/core/replica"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 	"github.com/lockledger/lockledger/internal/tools/follow"
 )
@@ -91,4 +92,14 @@ func (w Whole) Runs(shard uint16, f func(*ledger.Ledger, follow.Source) error) e
 		w.Stretches = Source{Stretch(w.Log, 1, len(w.Log.Batches))}
 	}
 	return f(ledger.New(w.Log.File, shard), &w.Stretches)
+}
+
+// FromTheStart gives the ledgers of a backup that has no batch.
+func FromTheStart(file *cluster.File) follow.Load {
+	return func() (ledgers []*ledger.Ledger, _ error) {
+		for shard := range uint16(len(file.Shards)) {
+			ledgers = append(ledgers, ledger.New(file, shard))
+		}
+		return ledgers, nil
+	}
 }
