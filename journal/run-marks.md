@@ -36,7 +36,7 @@ The end of the sequence is found in doubling steps, since a job under cron can f
 
 ## What counts as an ending
 
-- Any failure that `run` has seen clears the mark, also death by a signal. That keeps today's retries.
+- A failure that `run` has seen clears the mark. At first so did death by a signal, which [paid twice](bugs/signalled-job-pays-twice.md).
 - A job that `run` stopped for a lost lock keeps its mark. It may have paid, and its status says nothing. Clearing it would also race with the next holder, so the result would depend on who came first.
 - A lock that is lost before the gate opens clears it, since the guard knows that nothing ran.
 - An `--again` whose program [fails by itself](bugs/stopped-run-clears-its-mark.md) clears the mark too, although the first run is still in doubt. So `LOCKLEDGER_REPEAT` is set after any earlier start, and not only with `--again`: the retry of a failed repeat must not pass for a first run.

@@ -33,12 +33,14 @@ func init() {
 			"what is left is stopped and the job has failed. If the lock is lost, or run is killed or paused, the job gets SIGTERM and then SIGKILL " +
 			"before anyone else can be granted the lock, and the status is 76.\n\n" +
 			"With --once, a job that has succeeded is skipped with status 0. One that is too old, was called off or was marked as failed " +
-			"is not run either, and the status is 66, 67 or 68. A command that fails leaves its id free for another try. " +
-			"If an earlier run started the job and then died or lost its lock, the job may have been done. It is then not run, and the status is 71, unless you give --again. " +
+			"is not run either, and the status is 66, 67 or 68. A command that fails by itself leaves its id free for another try. " +
+			"One that succeeds after run was told to stop may have stopped halfway, so the status is 76. " +
+			"If an earlier run started the job and then died, lost its lock or was told to stop, or a signal ended the job, it may have been done. " +
+			"It is then not run, and the status is 71, unless you give --again. " +
 			"A job that any earlier run has started finds 1 in LOCKLEDGER_REPEAT. " +
 			"bash drops the status of a filter such as `> >(sort)`, so put `wait $!` after one, or a job whose filter has failed can be recorded as done.\n\n" +
 			"It cannot stop work that another process does for the command, nor a child that it may not signal. If both run and the " +
-			"guard process that it starts are killed, the job's processes are found by a variable LOCKLEDGER_JOB_... in their environment. " +
+			"guard process that it starts are killed, the job's processes are found by a variable LOCKLEDGER_JOB_... in their environment, or by their `ulimit -x`, which Linux does not enforce. " +
 			"Pausing both stops nothing. On macOS, which is " +
 			"untested, it follows only the command's process group, which cannot read the terminal, and learns no status but the command's.\n\n" +
 			"The command also gets LOCKLEDGER_NAME, LOCKLEDGER_SESSION and, for other lockledger commands, LOCKLEDGER_HELD. " +
@@ -157,7 +159,9 @@ func (c *runCommand) hold(ctx context.Context, argv []string) error {
 		env["LOCKLEDGER_NAME"], env["LOCKLEDGER_TOKEN"], env["LOCKLEDGER_SESSION"] = name, g.Token(name), sessionOf(name)
 		env[heldVariable] = heldWith(sessionOf, withID(c.Once, name))
 		w.stop()
-		end, err := guard.Hold(guard.Job{Argv: argv, Env: environment(env), Caught: stops, Remaining: g.Remaining, Grace: c.Lease / 10, Awaiting: sayAwaited})
+		end, err := guard.Hold(guard.Job{
+			Argv: argv, Env: environment(env), Caught: stops, Recorded: c.Once != nil, Remaining: g.Remaining, Grace: c.Lease / 10, Awaiting: sayAwaited,
+		})
 		c.outlived = end.Outlived
 		c.report(err)
 		return end

@@ -60,8 +60,8 @@ func TestTheJobIsItsWholeProcessTree(t *testing.T) {
 		{"none works on while the others are killed", `trap "" TERM; mkfifo p; (for i in {1..100}; do (read <p; echo 1 >>report) & done; exec sleep 100 >p) & asleep $!; exit 3`, `stopped`, "3 stopped"},
 		{"a signal stops the rest", `(trap "exit 0" TERM; awaited; kill $RUN; while :; do sleep 0.01; done) &`, `stopped`, "143 stopped"},
 		{"so does one that the command had", `sleep 100 & asleep $!; trap "exit 0" TERM; kill $RUN; while :; do sleep 0.01; done`, `stopped`, "143 stopped"},
-		{"a success after a signal counts if it leaves nothing", `trap "exit 0" TERM; kill $RUN; while :; do :; done`, `.`, "0 done"},
-		{"or if what it leaves ends at once", `trap "(gone $$; echo 1 >report) & exit 0" TERM; kill $RUN; while :; do :; done`, `stopped`, "0 1 done"},
+		{"a success after a signal is not recorded", `trap "exit 0" TERM; kill $RUN; while :; do :; done`, `halfway`, "76 halfway"},
+		{"what it leaves may still end by itself", `trap "(gone $$; echo 1 >report) & exit 0" TERM; kill $RUN; while :; do :; done`, `was stopped`, "76 1"},
 		{"the lock is lost in the wait", `(trap "exit 0" TERM; gone $$; kill -STOP $RUN; echo $RUN $PPID >paused; sleep 100 & wait) &`, `lock was lost`, "76 lock was lost"},
 	} {
 		t.Run(c.name, func(t *testing.T) {

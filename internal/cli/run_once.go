@@ -56,7 +56,7 @@ func (c *runCommand) runOnce(ctx context.Context, w *waiter, g *lockledger.Grant
 	switch {
 	case end.Status == 0:
 		return c.recordSuccess(ctx, m)
-	case end.CutOff, m.inDoubt && (ctx.Err() != nil || !failedByItself(end.Status)):
+	case end.CutOff, m.inDoubt && (end.Unstarted || !hasRun(end.Status)):
 		c.report(fmt.Errorf("the job may have done its work, so %q will now run only with --again", *c.Once))
 	default:
 		c.report(c.recordFailure(ctx, m))
@@ -64,9 +64,9 @@ func (c *runCommand) runOnce(ctx context.Context, w *waiter, g *lockledger.Grant
 	return exitStatus(end.Status)
 }
 
-// failedByItself reports whether a status shows that the command has run, and was not killed.
-// Only such a repeat may clear an earlier run's doubt: `--again -- true` is given for a job that must not run.
-func failedByItself(status int) bool { return status < guard.Failed && status != guard.Lost }
+// hasRun reports whether a status shows that the command has run. Only a repeat that has run and failed
+// may clear an earlier run's doubt: `--again -- true` is given for a job that must not run.
+func hasRun(status int) bool { return status < guard.Failed && status != guard.Lost }
 
 // patiently returns a context that lasts through an outage, and for a lease after a signal.
 func (c *runCommand) patiently(stopped context.Context) (context.Context, context.CancelFunc) {

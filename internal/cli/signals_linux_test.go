@@ -280,6 +280,7 @@ func TestSignals(t *testing.T) {
 	for name, kill := range map[string]string{
 		"killing the group at the very start leaves no daemon": `setsid sh -c "kill -KILL -$RUN; sleep 50; echo alive"`,
 		"killing run and its guard ends the children":          `setsid sh -c "env -i sh -c \"kill -STOP $RUN $PPID; kill -KILL $RUN $PPID; sleep 50; echo alive\"; echo alive"; echo alive`,
+		"and an orphan with a clean environment":               `env -i setsid -f sh -c "sleep 0.1; kill -STOP $RUN $PPID; kill -KILL $RUN $PPID; sleep 50; echo alive"; sleep 50`,
 		"killing run and its guard ends the command":           `kill -STOP $RUN $PPID; kill -KILL $RUN $PPID; sleep 50 >&- 2>&- & wait; echo alive`,
 	} {
 		run(name, "RUN=$$ exec lockledger run $N -- sh -c 'echo in; "+kill+"'", func(t *testing.T, j job, _ string) {

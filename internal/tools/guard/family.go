@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -20,6 +21,8 @@ type family struct {
 	empty  chan struct{}           // closed once this process has no child left but strangers
 	// failure is that of the first adopted process to fail. Read it only once empty is closed.
 	failure error
+	// signalled says that a signal has ended an adopted process.
+	signalled atomic.Bool
 	// Strangers are the children from before the head, by id. A shell that runs this program by exec leaves it
 	// its own, such as the filter of `> >(gzip)`.
 	strangers sync.Map
@@ -78,10 +81,19 @@ func (f *family) reap(head int, alone bool) {
 		case p.pid == head:
 			f.exited <- status
 			head = 0 // an orphan may get the same id
-		case exitStatus(status) != 0 && !p.ours && !stranger && f.failure == nil:
-			f.failure = fmt.Errorf("the job has failed, because its process %v outlived its parent and ended with status %d. "+
-				"If that is no failure, have the parent wait for it", p, exitStatus(status))
+		case exitStatus(status) != 0 && !p.ours && !stranger:
+			f.noteFailure(p, exitStatus(status))
 		}
+	}
+}
+
+func (f *family) noteFailure(p process, status int) {
+	if bySignal(status) {
+		f.signalled.Store(true)
+	}
+	if f.failure == nil {
+		f.failure = fmt.Errorf("the job has failed, because its process %v outlived its parent and ended with status %d. "+
+			"If that is no failure, have the parent wait for it", p, status)
 	}
 }
 

@@ -63,9 +63,11 @@ const quiet = 250 * time.Millisecond
 type report struct {
 	Awaited string // names processes that go on after the command; empty in the last report
 	// The rest is set in the last report, once the whole job has ended.
-	Outlived  bool   // the command was still running when word of a SIGINT came
-	Unstarted bool   // the gate was never opened
-	Trouble   string // why the job has failed, if the command's status does not say it all
+	Outlived  bool // the command was still running when word of a SIGINT came
+	Unstarted bool // the gate was never opened
+	// PartSignalled says that a signal has ended a process which outlived its parent, before the guard stopped any.
+	PartSignalled bool
+	Trouble       string // why the job has failed, if the command's status does not say it all
 }
 
 // gate becomes the command when its guard says so.
@@ -90,6 +92,7 @@ func serve(link *os.File, argv []string) (int, error) {
 	if g.job, err = startFamily(asGate, argv, append(os.Environ(), mark), commandAttributes()); err != nil {
 		return Failed, err
 	}
+	markLimit(g.job.head.Pid, mark)
 	// Outside the group, the guard escapes what is sent to it, such as Ctrl-Z. Another group of the same
 	// session would not do: the command's end could then orphan its group, whose paused members get SIGHUP.
 	if _, err := syscall.Setsid(); err != nil {
@@ -107,8 +110,9 @@ func serve(link *os.File, argv []string) (int, error) {
 		status, err = g.awaitJob()
 	}
 	g.relay.beside.close()
+	partSignalled := g.job.signalled.Load()
 	g.job.stop(min(g.Until, shell.Now()) + g.Grace)
-	last := report{Outlived: g.outlived, Unstarted: unstarted}
+	last := report{Outlived: g.outlived, Unstarted: unstarted, PartSignalled: partSignalled}
 	if err != nil {
 		last.Trouble = err.Error()
 	}
@@ -279,6 +283,11 @@ func StatusOf(err error) int {
 	}
 	return NotFound
 }
+
+// bySignal reports whether a status is that of a process which a signal has ended, or of a shell which passes that on.
+func bySignal(status int) bool { return status > 128 && status <= 128+lastSignal }
+
+const lastSignal = 64
 
 func exitStatus(s syscall.WaitStatus) int {
 	if s.Signaled() {

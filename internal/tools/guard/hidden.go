@@ -2,9 +2,7 @@ package guard
 
 import (
 	"crypto/rand"
-	"errors"
 	"os"
-	"os/signal"
 	"strings"
 )
 
@@ -26,26 +24,4 @@ func anyGuardHidden() bool {
 		}
 	}
 	return marks > guardsInSight()
-}
-
-// holdBlind is Hold for a run with a hidden guard around it. After a signal to stop, it takes the job for cut off, however that ends.
-// A guard signals a process before its descendants, so this one has the signal before the command can act on it.
-func holdBlind(job Job) (End, error) {
-	stops := make(chan os.Signal, 1)
-	for _, s := range stopSignals {
-		if !signal.Ignored(s) {
-			signal.Notify(stops, s)
-		}
-	}
-	defer signal.Stop(stops)
-	signalledBefore := len(job.Caught) > 0
-	end, err := hold(job)
-	if settle(func() bool { return job.Remaining() <= 0 }); !signalledBefore && len(stops) == 0 {
-		return end, err
-	}
-	if end.CutOff = true; end.Status == 0 {
-		end.Status = Lost
-		err = errors.New("the job ended after a signal, and the run around this one is out of sight, so that may have stopped it halfway")
-	}
-	return end, err
 }

@@ -18,7 +18,9 @@ import (
 type End struct {
 	Status   int
 	Outlived bool // the command had a SIGINT while it ran, so its status is its answer to that
-	CutOff   bool // the job may have started, and was stopped or outlasted its lock, so no status tells whether it had done its work
+	// CutOff says that the job may have started, and was stopped, ended by a signal or outlasted its lock. No status then tells whether it had done its work.
+	CutOff    bool
+	Unstarted bool // none of the command's code has run
 }
 
 // Job is a command to run under a lease.
@@ -26,6 +28,8 @@ type Job struct {
 	Argv, Env []string
 	// Caught has room for Backlog signals. The command also gets those that are in it already.
 	Caught chan os.Signal
+	// Recorded says that the job's ending will be saved. A signal to stop then cuts it off, even if it goes on to succeed.
+	Recorded bool
 	// The job gets SIGTERM when Remaining falls to Grace, and SIGKILL when it reaches zero,
 	// which leaves it the lease's whole margin to die in.
 	Remaining func() time.Duration
@@ -37,8 +41,8 @@ type Job struct {
 // Hold runs a job under a guard, and returns once none of its processes is left.
 // The error says why it has failed, if the command's own status does not.
 func Hold(job Job) (End, error) {
-	if anyGuardHidden() {
-		return holdBlind(job)
+	if job.Recorded || anyGuardHidden() {
+		return holdWarily(job)
 	}
 	return hold(job)
 }
@@ -48,7 +52,7 @@ func hold(job Job) (End, error) {
 	announced := catchAnnouncements()
 	f, err := startFamily(asGuard, job.Argv, job.Env, nil)
 	if err != nil {
-		return End{Status: Failed}, err
+		return End{Status: Failed, Unstarted: true}, err
 	}
 	defer f.link.Close()
 	// The sentinel starts after the gate, so whatever the group gives it has reached the command's
@@ -58,7 +62,7 @@ func hold(job Job) (End, error) {
 	s, err := startSentinel()
 	if err != nil {
 		f.stop(0)
-		return End{Status: Failed}, err
+		return End{Status: Failed, Unstarted: true}, err
 	}
 	defer s.reap()
 	last := readReports(f.link, job.Awaiting)
@@ -103,14 +107,16 @@ func hold(job Job) (End, error) {
 				f.stop(0)
 			}
 			if status.Signaled() && slices.Contains(passed, os.Signal(status.Signal())) {
-				return End{Status: exitStatus(status)}, nil // it had not yet caught them, so it had started nothing
+				return End{Status: exitStatus(status), Unstarted: true}, nil // it had not yet caught them
 			} else if status.Signaled() {
 				return End{Status: Lost, CutOff: true}, fmt.Errorf("the command's guard ended (%v), so the job was killed", status.Signal())
 			}
 			if r.Trouble != "" {
 				err = errors.New(r.Trouble)
 			}
-			return End{Status: verdict, Outlived: r.Outlived, CutOff: !ok && verdict != Failed || verdict == Lost && err != nil && !r.Unstarted}, err
+			unstarted := r.Unstarted || !ok && verdict == Failed
+			cutOff := !ok || verdict == Lost && err != nil || bySignal(verdict) || r.PartSignalled
+			return End{Status: verdict, Outlived: r.Outlived, CutOff: cutOff && !unstarted, Unstarted: unstarted}, err
 		}
 	}
 }

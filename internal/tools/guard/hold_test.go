@@ -14,6 +14,15 @@ func init() {
 	}
 }
 
+func TestARecordedJobDoesNotStartAfterASignal(t *testing.T) {
+	caught := make(chan os.Signal, Backlog)
+	caught <- syscall.SIGTERM
+	end, err := Hold(Job{Argv: []string{"true"}, Caught: caught, Recorded: true, Remaining: func() time.Duration { return time.Minute }, Grace: time.Second})
+	if want := (End{Status: 128 + int(syscall.SIGTERM), Unstarted: true}); end != want || err != nil {
+		t.Errorf("it ended as %+v: %v", end, err)
+	}
+}
+
 func TestASignalFromBeforeTheStartIsPassedOn(t *testing.T) {
 	caught := make(chan os.Signal, Backlog)
 	caught <- syscall.SIGTERM

@@ -32,6 +32,8 @@ func (f *family) kill() { _ = syscall.Kill(-f.head.Pid, syscall.SIGKILL) }
 
 func postSweeper(string) (dismiss func()) { return func() {} }
 
+func markLimit(int, string) {}
+
 func sweep(*os.File, []string) (int, error) { return 0, nil }
 
 // running cannot name the processes without /proc.
