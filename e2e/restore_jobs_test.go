@@ -37,7 +37,7 @@ func TestARestoreToACutRepeatsNoJobThatActedElsewhere(t *testing.T) {
 		return fmt.Sprint(stdout, status)
 	}
 	runs := []struct{ id, script, first, repeat string }{
-		{"done", "true", "0", "0"},
+		{"done", "true", "0", "66"},
 		{"failed", "exit 3", "3", "ran\n0"},
 		{"cut off", "kill -KILL $PPID; exec sleep 100", "76", "71"},
 	}

@@ -93,6 +93,8 @@ func printSilentJobs(jobs []backup.SilentJob) {
 		switch {
 		case job.ID == "":
 			unnamed++
+		case job.Run:
+			fmt.Fprintf(stdout, "Kept as too old: %s. A run finished it after the cut. What its program wrote to the cluster is taken back, and what it did elsewhere is not. To do it again, give it a new id.\n", recordOrJob(job.ID))
 		case job.Unclear:
 			fmt.Fprintf(stdout, "Kept as too old: %s. A client of 0.5.0 or earlier finished it, and the archive lacks the part that shows whether it wrote a record.\n", recordOrJob(job.ID))
 		default:

@@ -10,11 +10,12 @@ import (
 
 // Up to 0.5.0, a job under held locks saved the same memo whether or not it wrote a record. This file finds that out from the log.
 
-// SilentJob is such a job, which a restore keeps stopped.
+// SilentJob is such a job or that of a `run`, which a restore keeps stopped.
 type SilentJob struct {
 	ID string // with its prefix, or empty if only a saved state shows it
 	// Unclear says that it may have written a record. Otherwise it wrote none, though it may have deleted one that had no value.
 	Unclear bool
+	Run     bool // a `run` has done it, so any writes were made by other commands
 }
 
 type silentJobs struct {
@@ -73,7 +74,7 @@ func (s *silentJobs) judge(l *ledger.Ledger, shard uint16, jobs []ledger.EndedJo
 		// An id with no step is only kept for another retention.
 		if e, written := ids[job.Key]; written && !wroteHere[request(&e)] {
 			if writes, read := s.decided[request(&e)]; !writes {
-				job = s.stop(job, SilentJob{string(e.Name), e.Pin && !read})
+				job = s.stop(job, SilentJob{ID: string(e.Name), Unclear: e.Pin && !read})
 			}
 		}
 		note(job)

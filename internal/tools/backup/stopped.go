@@ -51,6 +51,29 @@ func doneElsewhere(m wire.Memo) bool {
 	return m.Ending() == wire.JobDone && (m == m.DoneElsewhere() || m.HasChanges([]byte(foreseen.Run)))
 }
 
+// doneByRun reports whether a `run` has recorded its job as done. The marks of its starts name no record.
+func doneByRun(m wire.Memo) bool {
+	run := []byte(foreseen.Run)
+	return m.Ending() == wire.JobDone && m.HasChanges(run) && m != wire.NewMemo(nil, run).DoneElsewhere()
+}
+
+// doubtRuns passes on as unclear the jobs that runs have finished in a ledger's last batch. Such a job's program
+// may have acted elsewhere, which a cut keeps, or written through other commands, which a cut takes back.
+func (s *stopped) doubtRuns(l *ledger.Ledger, jobs []ledger.EndedJob, note func(ledger.EndedJob)) {
+	if len(jobs) == 0 {
+		return
+	}
+	names := map[ledger.IDKey]string{}
+	for _, e := range l.Steps(nil) {
+		if e.Kind.Writes() && wire.IsOnce(e.Name) {
+			names[ledger.KeyOf(e.Name)] = string(e.Name)
+		}
+	}
+	for _, job := range jobs {
+		note(s.silent.stop(job, SilentJob{ID: names[job.Key], Unclear: true, Run: true}))
+	}
+}
+
 // findStopped replays an archive from a backup to its end. After a gap or damage it goes on from the next saved state,
 // since neither must prevent a restore to an earlier cut.
 func findStopped(ctx context.Context, file *cluster.File, ledgers []*ledger.Ledger, kept *archive.Archive) (*stopped, error) {
@@ -119,14 +142,18 @@ func (s *stopped) replay(r *follow.Replay, shard uint16) {
 		}
 		note := func(job ledger.EndedJob) { s.note(ending{job, shard, step.Header.Index}) }
 		s.silent.readDecisions(step, shard)
-		var silent []ledger.EndedJob
+		var silent, runs []ledger.EndedJob
 		n = step.Ledger.EndedJobs(n, func(job ledger.EndedJob) {
-			if job.Memo.SilentOnWrites() {
+			switch {
+			case job.Memo.SilentOnWrites():
 				silent = append(silent, job)
-			} else {
+			case doneByRun(job.Memo):
+				runs = append(runs, job)
+			default:
 				note(job)
 			}
 		})
+		s.doubtRuns(step.Ledger, runs, note)
 		s.silent.judge(step.Ledger, shard, silent, note)
 		eachTooOld(step, note)
 	}

@@ -91,6 +91,8 @@ var onX = []wire.Claim{{Name: []byte("x")}}
 
 var paid, elsewhere = wire.NewMemo(onX, wire.UnknownChanges(onX)), wire.NewMemo(nil, nil).Done()
 
+var byRun = wire.NewMemo(onX, []byte("run"))
+
 func newJobLog(t *testing.T) *jobLog { return &jobLog{Disk: followtest.NewDisk(t), t: t, session: 10} }
 
 func (d *jobLog) end(id string, issued int64, memo wire.Memo) {
@@ -146,9 +148,13 @@ func TestARestoreToACutKeepsLaterJobsStopped(t *testing.T) {
 	want := []ledger.EndedJob{ended("before the cut", issued, paid), ended("too old", issued, wire.Unclear)}
 	for id, memo := range map[string]wire.Memo{
 		"called off": wire.CallOff, "failed": paid.Failed(), "refused": paid.Refused(), "done elsewhere": elsewhere,
-		"done elsewhere under a lock": paid.DoneElsewhere(), "a run of 0.5.0": wire.NewMemo(onX, []byte("run")),
+		"done elsewhere under a lock": paid.DoneElsewhere(), "the mark of a start": wire.NewMemo(nil, []byte("run")).DoneElsewhere(),
 	} {
 		want = append(want, ended(id, d.Now, memo))
+		d.end(id, d.Now, memo)
+	}
+	for id, memo := range map[string]wire.Memo{"a run": byRun.DoneElsewhere(), "a run of 0.5.0": byRun} {
+		want = append(want, ended(id, d.Now, wire.Unclear))
 		d.end(id, d.Now, memo)
 	}
 	d.end("too old", issued, paid)
@@ -156,6 +162,20 @@ func TestARestoreToACutKeepsLaterJobsStopped(t *testing.T) {
 	d.end("paid", d.Now, paid)
 	d.Stamp()
 	d.restore(archiveUnder(t, d.Disk, d.File), want...)
+}
+
+func TestARestoreDoubtsAndListsOnlyTheRunsAfterItsCut(t *testing.T) {
+	d := newJobLog(t)
+	d.end("before", 0, byRun.DoneElsewhere())
+	d.backUp()
+	d.cut()
+	d.end("after", 0, byRun.DoneElsewhere())
+	d.forget() // which keeps both undated ids for another retention
+	d.Stamp()
+	b := d.restore(archiveUnder(t, d.Disk, d.File), ended("before", 0, byRun.DoneElsewhere()), ended("after", 0, wire.Unclear))
+	if want := []SilentJob{{ID: wire.OncePrefix + "after", Unclear: true, Run: true}}; !slices.Equal(b.Silent, want) {
+		t.Errorf("it lists %+v, want %+v", b.Silent, want)
+	}
 }
 
 func TestAnIDThatARestoreKeepsIsNotTheFirstWriteDropped(t *testing.T) {
