@@ -7,36 +7,131 @@ import (
 
 	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/host/echoed"
-	"github.com/lockledger/lockledger/internal/host/foreseen"
 	"github.com/lockledger/lockledger/internal/host/patient"
 	"github.com/lockledger/lockledger/internal/host/runmarks"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
-// CallOff makes sure that a job never runs: from now on it gets [ErrCalledOff]. Give the id
-// as the job does, with its date. If the job is under way, CallOff waits for its end, as an Apply would.
+// Every reader of an id takes "called off" to mean that its job never ran. So a call-off first calls off the mark
+// that a first `run --once` would save. If that succeeds, no run has started and none can. Otherwise the id is saved as unclear.
+
+// CallOff makes sure that a job never runs. Give the id as the job does, with its date.
+// If the job is under way, CallOff waits for its end, as an Apply would.
 //
 // Nil means that the job has written nothing and never will, also if it was called off before or a condition
-// has refused it. Otherwise the error is [ErrAlreadyCommitted] if it is done, [ErrJobFailed] if it has run and failed,
-// [ErrMayHaveRun] if the command `run --once` has started it and left no ending, or [ErrTooOld] if the cluster
-// cannot tell. After [ErrUnknownOutcome], call again.
+// has refused it. From then on an unused id gives [ErrCalledOff]. Otherwise the error is [ErrAlreadyCommitted] if the job is done,
+// [ErrJobFailed] if it has run and failed, [ErrMayHaveRun] if the command `run --once` has started it, or [ErrTooOld] if the cluster
+// cannot tell. After those last two the job is stopped all the same, and gets ErrTooOld. After [ErrUnknownOutcome], call again.
 //
-// Without a date, the error is ErrTooOld whenever the shard may have forgotten the id, as it does a dated one. The job is stopped all the same.
+// Without a date, the error is ErrTooOld whenever the cluster may have forgotten the id, as it does a dated one.
 func (c *Client) CallOff(ctx context.Context, id Lock) error {
 	began := c.begin()
 	if !id.once {
 		return c.observed("apply", began, fmt.Errorf("%w: CallOff takes a Once id, and no lock such as that on %.300q", ErrInvalid, id.name))
 	}
-	err := c.saveID(ctx, id, wire.CallOff)
-	if errors.Is(err, session.ErrForgotten) {
-		if err = c.saveID(ctx, id, wire.Unclear); err == nil {
-			err = &session.IDError{How: ErrTooOld, IDs: []string{id.name}}
+	return c.observed("apply", began, c.callOff(ctx, id))
+}
+
+// runs is what the first mark of a job shows.
+type runs int
+
+const (
+	runsUnread runs = iota
+	noRun
+	runStarted
+	runsForgotten
+)
+
+func (c *Client) callOff(ctx context.Context, id Lock) (err error) {
+	found, memo := runsUnread, wire.CallOff
+	unproved := echoed.With(ctx, nil) // an agent's proof is only of the job's own id
+	if c.agents == nil {              // or else the agent does this
+		if found, err = c.barRuns(unproved, id, echoed.Of(ctx) != nil); err != nil {
+			return err
+		} else if found != noRun {
+			memo = wire.Unclear
 		}
 	}
-	if err == nil || errors.Is(err, ErrCalledOff) || errors.Is(err, ErrCondition) {
-		err = c.earlierRun(ctx, id)
+	err = c.stopID(ctx, id, memo)
+	stopped := err == nil || errors.Is(err, ErrCalledOff) || errors.Is(err, ErrCondition)
+	if !stopped && !errors.Is(err, ErrTooOld) {
+		return err
 	}
-	return c.observed("apply", began, err)
+	if found == runsUnread { // an agent, or a client of 0.6.0, may have stopped the job though a run had started it
+		if found, err = c.readRuns(unproved, id, stopped); err != nil && stopped {
+			// Only as text, since what is said of a mark is no answer about the job.
+			return session.Unknown(fmt.Errorf("%q is stopped, but a run may have started it before: %s", id.name, err.Error()))
+		}
+	}
+	switch {
+	case found == runStarted:
+		return &session.IDError{How: ErrMayHaveRun, IDs: []string{id.name}}
+	case found == runsForgotten || !stopped:
+		return &session.IDError{How: ErrTooOld, IDs: []string{id.name}}
+	}
+	return nil
+}
+
+// barRuns calls off the first mark of a job that is unused or under way. It leaves alone that of a job which
+// has ended, so that its answer needs no other shard. Proving says that a refusal must come from the call-off itself, which has a proof.
+func (c *Client) barRuns(ctx context.Context, id Lock, proving bool) (runs, error) {
+	switch err := c.askAsAnyJob(ctx, wire.Try, id); {
+	case err == nil, errors.Is(err, ErrBusy):
+		return runsBy(c.saveID(ctx, firstMark(id), wire.CallOff))
+	case endingOf(err) != nil, proving && (errors.Is(err, ErrFull) || errors.Is(err, ErrFrozen) || errors.Is(err, ErrTooEarly)):
+		return runsUnread, nil
+	default:
+		return runsUnread, err
+	}
+}
+
+// readRuns asks about the first mark of a job that can no longer start. If never is set, the caller
+// is to hear that it never ran. Without a date that takes a call-off of an unused mark, since only a call-off is told that an id may be forgotten.
+func (c *Client) readRuns(ctx context.Context, id Lock, never bool) (runs, error) {
+	ask := func(ctx context.Context) error {
+		err := c.askAsAnyJob(ctx, wire.Acquire, firstMark(id))
+		switch unused := err == nil || errors.Is(err, ErrFull); { // only a new id needs room
+		case unused && never && id.issued == 0:
+			return c.saveID(ctx, firstMark(id), wire.CallOff)
+		case unused:
+			return nil
+		}
+		return err
+	}
+	if patient.Of(ctx) != nil {
+		return runsBy(patient.Insist(ctx, ask))
+	}
+	return runsBy(ask(ctx))
+}
+
+func firstMark(id Lock) Lock {
+	id.name = runmarks.Name(id.name, 1)
+	return id
+}
+
+// runsBy reads the answer to a request for a first mark. Any job that has used its name counts as a run.
+func runsBy(answer error) (runs, error) {
+	switch {
+	case answer == nil, errors.Is(answer, ErrCalledOff):
+		return noRun, nil
+	case errors.Is(answer, ErrTooOld), errors.Is(answer, session.ErrForgotten):
+		return runsForgotten, nil
+	case endingOf(answer) != nil:
+		return runStarted, nil
+	}
+	return runsUnread, answer
+}
+
+// stopID saves a memo in an unused id. It gives ErrTooOld if that is Unclear, as it must be for an id that may be forgotten.
+func (c *Client) stopID(ctx context.Context, id Lock, memo wire.Memo) error {
+	switch err := c.saveID(ctx, id, memo); {
+	case memo == wire.CallOff && errors.Is(err, session.ErrForgotten):
+		return c.stopID(ctx, id, wire.Unclear)
+	case memo == wire.Unclear && err == nil:
+		return ErrTooOld
+	default:
+		return err
+	}
 }
 
 // saveID gives an unused id a memo, and writes nothing else.
@@ -51,48 +146,19 @@ func (c *Client) saveID(ctx context.Context, id Lock, memo wire.Memo) error {
 	return err
 }
 
-// earlierRun returns nil unless a `run --once` may have done a job that is now stopped.
-// It needs no lock: a run holds the job's id, and one that has lost it starts nothing.
-func (c *Client) earlierRun(ctx context.Context, id Lock) error {
-	ctx = foreseen.With(echoed.With(ctx, nil), []byte(foreseen.Run)) // an agent's proof is only of the call-off
-	var last runmarks.Last
-	find := func(ctx context.Context) error {
-		return last.Find(func(n int) error {
-			mark := id
-			mark.name = runmarks.Name(id.name, n)
-			return c.askMark(ctx, mark)
-		})
-	}
-	var err error
-	if patient.Of(ctx) != nil {
-		err = patient.Insist(ctx, find)
-	} else {
-		err = find(ctx)
-	}
-	switch {
-	case errors.Is(err, ErrTooOld):
-		return &session.IDError{How: ErrTooOld, IDs: []string{id.name}}
-	case err != nil: // only as text, since what is said of a mark is no answer about the job
-		return session.Unknown(fmt.Errorf("%q is called off, but a run may have started it before: %s", id.name, err.Error()))
-	case last.Started:
-		return &session.IDError{How: ErrMayHaveRun, IDs: []string{id.name}}
-	}
-	return nil
-}
-
-// askMark returns what a run is told about a mark: nil if no run has saved it.
-func (c *Client) askMark(ctx context.Context, mark Lock) error {
-	g, err := c.newGrant(wire.Acquire, []Lock{mark})
+// askAsAnyJob returns how the job of an id has ended, whichever it was, or nil if the id is unused.
+func (c *Client) askAsAnyJob(ctx context.Context, verb wire.Verb, id Lock) error {
+	g, err := c.newGrant(verb, []Lock{id})
 	if err != nil {
 		return err
 	}
-	ids, err := heldIDs(ctx, []Lock{mark}, g.claims())
-	if err == nil {
-		err = c.askID(ctx, wire.Acquire, 0, g.claims()[0], ids)
+	job := wire.CallOff
+	if c.agents != nil { // a proof for that memo would have to be of an Apply. A job with no record fits every mark
+		job = wire.NewMemo(nil, nil).Done()
 	}
-	// Only a new id needs room, and no run gets past a name that another job has used.
-	if errors.Is(err, ErrFull) || errors.Is(err, ErrIDReused) || errors.Is(err, ErrCalledOff) {
-		return nil
+	ids, err := idsOf([]Lock{id}, g.claims(), job)
+	if err != nil {
+		return err
 	}
-	return err
+	return c.askID(ctx, verb, 0, g.claims()[0], ids)
 }

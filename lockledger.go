@@ -58,7 +58,7 @@ var (
 	// ErrTooOld means that the cluster cannot tell whether the job was done, as a rule because it was [Lock.Issued]
 	// before all that the cluster remembers. Only your own records can tell. A repeat gets the same error.
 	ErrTooOld = session.ErrTooOld
-	// ErrMayHaveRun means that [Client.CallOff] has stopped the job, but the command `run --once` had started it and left no ending.
+	// ErrMayHaveRun means that [Client.CallOff] has stopped the job, but the command `run --once` had started it.
 	// Only your own records can tell whether it was done. A repeat gets the same error.
 	ErrMayHaveRun = session.ErrMayHaveRun
 	// ErrTooEarly means that the job's date is over a minute ahead of the cluster's clocks. That is no refusal: a later delivery can run.

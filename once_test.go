@@ -143,33 +143,47 @@ func TestACallOffReadsTheMarksOfEarlierRuns(t *testing.T) {
 	lengthy.Test(t)
 	t.Parallel()
 	b, issued := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Shards: 2}), time.Now().Add(-time.Hour)
-	a := b.attempts()[0]
+	a, direct := b.attempts()[0], b.through(nil)
 	for _, dated := range []bool{false, true} {
-		for marks := range 7 { // starts and failures take turns
-			job := fmt.Sprint("job ", dated, marks)
-			id := func(name string) lockledger.Lock {
-				if dated {
-					return lockledger.Once(name).Issued(issued)
-				}
-				return lockledger.Once(name)
+		id := func(name string) lockledger.Lock {
+			if dated {
+				return lockledger.Once(name).Issued(issued)
 			}
-			var want error
-			for n := 1; n <= marks; n++ {
-				if g := b.hold(id(runmarks.Name(job, n))); n%2 == 1 {
-					b.check(g.MarkDone(b.ctx))
-					want = lockledger.ErrMayHaveRun
-				} else {
-					b.check(g.MarkFailed(b.ctx))
-					want = nil
+			return lockledger.Once(name)
+		}
+		for _, calledOffBefore := range []bool{false, true} {
+			for marks := range 4 { // starts and failures take turns
+				job := fmt.Sprint("job ", dated, calledOffBefore, marks)
+				for n := 1; n <= marks; n++ {
+					if g := b.hold(id(runmarks.Name(job, n))); n%2 == 1 {
+						b.check(g.MarkDone(b.ctx))
+					} else {
+						b.check(g.MarkFailed(b.ctx))
+					}
 				}
+				want, saved := lockledger.ErrMayHaveRun, lockledger.ErrTooOld
+				if marks == 0 {
+					want, saved = nil, lockledger.ErrCalledOff
+				}
+				if calledOffBefore {
+					b.check(direct.CallOffAsEarlierReleases(b.ctx, id(job)))
+					saved = lockledger.ErrCalledOff
+				}
+				a.callsOff(id(job), want)
+				a.callsOff(id(job), want)
+				a.pays(id(job), saved)
 			}
-			a.callsOff(id(job), want)
-			a.callsOff(id(job), want)
-			a.pays(id(job), lockledger.ErrCalledOff)
 		}
 	}
-	b.apply(nil, lockledger.Once(runmarks.Name("namesake", 1)), lockledger.Add("other", 1))
-	a.callsOff(lockledger.Once("namesake"), nil)
+}
+
+func TestACallOffOfAFinishedJobLeavesItsMarksAlone(t *testing.T) {
+	t.Parallel()
+	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1})
+	a := attempt{bank: b}
+	b.apply(nil, lockledger.Once("paid"), lockledger.Add("ann", 1))
+	a.callsOff(lockledger.Once("paid"), lockledger.ErrAlreadyCommitted)
+	b.check(b.hold(lockledger.Once(runmarks.Name("paid", 1))).Release(b.ctx))
 }
 
 func TestAnObservedCallMayHaveAUsedAndAnUnusedID(t *testing.T) {

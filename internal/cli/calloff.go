@@ -15,7 +15,7 @@ func init() {
 		summary: "Make sure that a job with a --once id never runs.",
 		detail: "If the job is under way, it waits for its end. Exits with 0 if the job has written nothing and never will, also on a repeat. " +
 			"Otherwise the status is 69 if the job is done, 68 if it has run and failed, 66 if it is too old for the cluster to tell, " +
-			"71 if it is stopped but an earlier run has started it and left no ending, " +
+			"71 if it is stopped but an earlier run has started it, " +
 			"75 if the time ran out, and 74 if the outcome is unknown, so call it again. Without --issued the status is 66 if the cluster may have forgotten the id, and the job is stopped all the same.",
 		example: "lockledger call-off --profile cluster/worker payment-8 --issued 2027-01-05T09:00:00Z",
 	})
@@ -33,7 +33,7 @@ func (c *callOffCommand) Run(ctx context.Context) error {
 		return client.CallOff(ctx, c.dated(c.ID))
 	})
 	if errors.Is(err, lockledger.ErrMayHaveRun) {
-		return exitWith(exitMayHaveRun, fmt.Errorf("%q will not run again, but an earlier run started it and left no ending, so it may have been done", c.ID))
+		return exitWith(exitMayHaveRun, fmt.Errorf("%q will not run again, but an earlier run has started it, so it may have been done", c.ID))
 	} else if errors.Is(err, lockledger.ErrAlreadyCommitted) {
 		return exitWith(exitDone, fmt.Errorf("%q has been done already, so it cannot be called off", c.ID))
 	} else if status := c.repeated(err); status != nil {

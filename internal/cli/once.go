@@ -18,7 +18,7 @@ const (
 	exitCalledOff  = 67
 	exitJobFailed  = 68
 	exitDone       = 69 // only call-off counts that as a failure
-	exitMayHaveRun = 71 // an earlier run has started the job, and left no ending
+	exitMayHaveRun = 71 // an earlier run has started the job, which may have done its work
 )
 
 // OnceFlags is embedded by the commands that can do a job once.

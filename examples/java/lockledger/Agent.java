@@ -174,13 +174,13 @@ public final class Agent implements AutoCloseable {
 
   /**
    * Makes sure that a job will never run. It may be repeated. It throws ALREADY_EXISTS if the job is done, and the
-   * reason may-have-run if {@code run --once} has left it in doubt.
+   * reason may-have-run if {@code run --once} has started it.
    */
   public void callOff(Once once) throws AgentException {
     Objects.requireNonNull(once);
-    repeat(Wire.CALL_OFF, List.of(), once, nonce -> Wire.options(nonce, once.claim(), Bytes.EMPTY, null, false));
-    long deadline = deadlineAfter(timeout);
-    Marks.refuseIfStarted(Bytes.of(once.id()), mark -> {
+    Function<Bytes, Bytes> stop = nonce -> Wire.options(nonce, once.claim(), Bytes.EMPTY, null, false);
+    Marks.callOff(Bytes.of(once.id()), () -> repeat(Wire.CALL_OFF, List.of(), once, stop), mark -> {
+      long deadline = deadlineAfter(timeout);
       var id = new Form.Claim(Bytes.join(Bytes.zeros(1), mark), Form.EXCLUSIVE, once.nanoseconds(), null);
       Function<Bytes, Bytes> options = nonce -> Wire.options(nonce, id, Bytes.EMPTY, null, true);
       Stream.Hold hold = call(Wire.ACQUIRE, Form.Kind.ACQUIRE, List.of(id), null, options, deadline).hold;

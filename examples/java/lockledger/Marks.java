@@ -3,54 +3,58 @@ package lockledger;
 import lockledger.AgentException.Code;
 import lockledger.checks.Bytes;
 
-/** The marks by which {@code run --once} shows that it has started a job and left no ending. See docs/checks.md. */
+/** The mark by which {@code run --once} shows that it has started a job. See docs/checks.md. */
 final class Marks {
   private static final int LONG_ID = 232, LONGEST_PREFIX = 128;
+
+  /** Calls the job's id off. */
+  interface Stop {
+    void run() throws AgentException;
+  }
 
   /** Takes a mark's id and gives it back. */
   interface Ask {
     void run(Bytes mark) throws AgentException;
   }
 
-  private enum State { UNUSED, STARTED, FAILED }
-
   private Marks() {}
 
-  /** Is for a job that has been called off. */
-  static void refuseIfStarted(Bytes id, Ask ask) throws AgentException {
-    Bytes digest = Bytes.of("#" + Bytes.hash(id).hex());
-    Bytes stem = id.size() < LONG_ID ? id : Bytes.join(id.slice(0, LONGEST_PREFIX), digest);
-    State state = State.UNUSED;
-    // The step doubles, since a job may have failed thousands of times.
-    for (long last = 0, step = 1; step > 0; ) {
-      State found = stateOf(Bytes.join(stem, Bytes.of("#run-" + (last + step))), ask);
-      if (found == State.UNUSED) {
-        step = step > 1 ? 1 : 0;
-      } else {
-        state = found;
-        last += step;
-        step *= 2;
-      }
+  /** Stops a dated job, and returns only if no run has started it. The agent's word for that does not count. */
+  static void callOff(Bytes id, Stop stop, Ask ask) throws AgentException {
+    try {
+      stop.run();
+    } catch (AgentException e) {
+      throw e.reason().equals("too-old") && showsStart(refusalOfMark(id, ask)) ? mayHaveRun() : e;
     }
-    if (state == State.STARTED) {
-      throw new AgentException(Code.DEADLINE_EXCEEDED, "may-have-run", "a run has started the job, and left no ending");
+    AgentException refusal = refusalOfMark(id, ask);
+    if (showsStart(refusal)) {
+      throw mayHaveRun();
+    }
+    if (refusal != null && !refusal.reason().equals("called-off")) {
+      String why = "it is stopped, but a run may have started it before: " + refusal.getMessage();
+      throw refusal.reason().equals("too-old") ? refusal : new AgentException(Code.UNKNOWN, why);
     }
   }
 
-  private static State stateOf(Bytes mark, Ask ask) throws AgentException {
+  /** Returns null if the job's first mark is unused. Only a new id needs room. */
+  private static AgentException refusalOfMark(Bytes id, Ask ask) {
+    Bytes digest = Bytes.of("#" + Bytes.hash(id).hex());
+    Bytes stem = id.size() < LONG_ID ? id : Bytes.join(id.slice(0, LONGEST_PREFIX), digest);
     try {
-      ask.run(mark);
-      return State.UNUSED;
+      ask.run(Bytes.join(stem, Bytes.of("#run-1")));
+      return null;
     } catch (AgentException e) {
-      if (e.code() == Code.ALREADY_EXISTS || e.reason().equals("job-failed")) {
-        return e.code() == Code.ALREADY_EXISTS ? State.STARTED : State.FAILED;
-      }
-      // Only a new id needs room, and no run gets past a name that another job has used.
-      if (e.reason().matches("id-reused|called-off") || e.code() == Code.OUT_OF_RANGE && e.proved) {
-        return State.UNUSED;
-      }
-      String why = "it is called off, but a run may have started it before: " + e.getMessage();
-      throw e.reason().equals("too-old") ? e : new AgentException(Code.UNKNOWN, why);
+      return e.code() == Code.OUT_OF_RANGE && e.proved ? null : e;
     }
+  }
+
+  private static boolean showsStart(AgentException refusal) {
+    return refusal != null
+        && (refusal.code() == Code.ALREADY_EXISTS || refusal.reason().matches("job-failed|id-reused"));
+  }
+
+  private static AgentException mayHaveRun() {
+    String why = "a run has started the job, so it may have been done";
+    return new AgentException(Code.DEADLINE_EXCEEDED, "may-have-run", why);
   }
 }

@@ -125,7 +125,7 @@ class Agent(Calls[Grant]):
     ) -> None:
         """Makes sure that a job will never run. It may be repeated.
 
-        It raises already_exists if the job is done, and the reason may-have-run if `run --once` has left it in doubt.
+        It raises already_exists if the job is done, and the reason may-have-run if `run --once` has started it.
         """
         finish(self._repeat("CallOff", with_id({}, once, issued), retry_for, timeout))
 

@@ -9,7 +9,7 @@ from . import wire
 from .choice import Choice
 from .clock import limit_of, now
 from .errors import AgentError, maybe_own_locks
-from .marks import refuse_if_started
+from .marks import call_off
 from .route import Route
 from .stream import Call, Elsewhere, Hold
 from .wire import Request
@@ -42,7 +42,26 @@ def _link_of(route: Route) -> Link:
 
 
 async def make_call(route: Route, request: Request, timeout: float | None) -> Any:
-    """Returns the reply, or raises AgentError. It moves to another stream only if that can repeat no write."""
+    """Returns the reply, or raises AgentError."""
+    if request.kind == wire.CALL_OFF and route.wants_proofs:
+        return await _call_off(route, request, limit_of(timeout))
+    return await _exchange(route, request, timeout)
+
+
+async def _call_off(route: Route, request: Request, timeout: float | None) -> Any:
+    began = now()
+
+    async def ask(method: str, once: bytes) -> None:
+        left = None if timeout is None else max(began + timeout - now(), 0.001)
+        if isinstance(reply := await _exchange(route, request.about_id(method, once), left), Granted):
+            reply.hold.stream.discard(reply.hold)
+
+    await call_off(request.fields["once"], bool(request.fields.get("issued")), ask)
+    return {}
+
+
+async def _exchange(route: Route, request: Request, timeout: float | None) -> Any:
+    """Moves to another stream only if that can repeat no write."""
     link, began, timeout = _link_of(route), now(), limit_of(timeout)
     hold = None
     if request.grant is not None:
@@ -83,20 +102,7 @@ async def make_call(route: Route, request: Request, timeout: float | None) -> An
                 timer.cancel()
             if exchange.nonce and call.sent and not hold:
                 link.choice.note(stream, exchange.served)
-    if request.kind == wire.CALL_OFF and exchange.nonce:
-        await _read_marks(route, request, None if timeout is None else began + timeout)
     return reply
-
-
-async def _read_marks(route: Route, call_off: Request, deadline: float | None) -> None:
-    """Checks the agent's word that no run has started a job."""
-
-    async def ask(mark: bytes) -> None:
-        timeout = None if deadline is None else max(deadline - now(), 0.001)
-        hold = (await make_call(route, call_off.about_mark(mark), timeout)).hold
-        hold.stream.discard(hold)
-
-    await refuse_if_started(call_off.fields["once"], ask)
 
 
 async def _renew_before_use(route: Route, hold: Hold, timeout: float | None) -> None:

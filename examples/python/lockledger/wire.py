@@ -98,10 +98,10 @@ class Request:
         self._bits, self._options = self._bits | _TURN, self._options + self.turn
         return self
 
-    def about_mark(self, mark: bytes) -> "Request":
-        """Returns the Acquire of an id that has this call's date."""
-        request = Request("Acquire", {"repeatable": True})
-        request.fields.update(self.fields, once=mark)
+    def about_id(self, method: str, once: bytes) -> "Request":
+        """Returns the Acquire or CallOff of an id that has this call's date."""
+        request = Request("Acquire", {"repeatable": True}) if method == "Acquire" else Request(method, {"once": "-"})
+        request.fields.update(self.fields, once=once)
         request._add_options(request.fields)
         return request
 

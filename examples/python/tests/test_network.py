@@ -10,6 +10,7 @@ import subprocess
 import tempfile
 import time
 from collections.abc import Callable
+from contextlib import nullcontext
 from hashlib import sha256
 from pathlib import Path
 from typing import Any
@@ -175,12 +176,19 @@ class NetworkTest(AgentTest):
 
         remote, long = self.through(self.liar(on_answer=hiding)), "hi" + "é" * 120
         for once, stem in ("hidden", "hidden"), (long, f"{long[:65]}#{sha256(long.encode()).hexdigest()}"):
-            for n in range(1, 6):
-                getattr(agent.acquire({"once": f"{stem}#run-{n}"}), "mark_done" if n % 2 else "mark_failed")()
+            agent.acquire({"once": f"{stem}#run-1"}).mark_done()
+            agent.acquire({"once": f"{stem}#run-2"}).mark_failed()
             with self.assert_fails("deadline_exceeded", "may-have-run"):
                 remote.call_off(once)
-            agent.acquire({"once": f"{stem}#run-6"}).mark_failed()
-            remote.call_off(once)
+        # A refused job is stopped, as is one that 0.6.0 has called off. Only their marks show a run.
+        for once, started in ("refused after a run", True), ("only refused", False):
+            with self.assert_fails("failed_precondition", "condition"):
+                agent.apply([{"name": "nothing", "add": -1, "at_least": 0}], once)
+            if started:
+                agent.acquire({"once": f"{once}#run-1"}).mark_done()
+                agent.acquire({"once": f"{once}#run-2"}).mark_failed()
+            with self.assert_fails("deadline_exceeded", "may-have-run") if started else nullcontext():
+                remote.call_off(once)
         with self.assert_fails("unknown"):
             self.through(self.liar(on_answer=refusing(wire.ACQUIRE, 11))).call_off("said to be full", 0)
 

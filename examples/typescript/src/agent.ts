@@ -243,7 +243,7 @@ export class Agent {
 
   /**
    * Makes sure that a job will never run. It may be repeated. It throws already_exists if the job is done, and the
-   * reason may-have-run if `run --once` has left it in doubt.
+   * reason may-have-run if `run --once` has started it.
    */
   async callOff(id: string | JobID, retryForMs = 60_000, signal?: AbortSignal): Promise<void> {
     await this.#repeat("CallOff", jobID(id), retryForMs, signal);

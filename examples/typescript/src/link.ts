@@ -3,7 +3,7 @@
 import { Choice } from "./choice.js";
 import { recently } from "./clock.js";
 import { AgentError, holdsNothing, maybeOwnLocks } from "./errors.js";
-import { refuseIfStarted } from "./marks.js";
+import { callOff } from "./marks.js";
 import type { Route } from "./route.js";
 import { type Call, Elsewhere, type Hold, type Stream } from "./stream.js";
 import { kinds, Request } from "./wire.js";
@@ -53,18 +53,18 @@ export class Link {
 
   /** Returns the reply, or throws an AgentError. It moves to another stream only if that can repeat no write. */
   call(request: Request, signal: AbortSignal | undefined): Promise<object> {
-    const reply = this.#call(request, signal);
-    return request.kind === kinds.CallOff && this.#route.admit ? this.#readMarks(request, reply, signal) : reply;
+    const checksMarks = request.kind === kinds.CallOff && this.#route.admit;
+    return checksMarks ? this.#callOff(request, signal) : this.#call(request, signal);
   }
 
-  /** Checks the agent's word that no run has started a job. */
-  async #readMarks(callOff: Request, stopped: Promise<object>, signal: AbortSignal | undefined): Promise<object> {
-    const reply = await stopped;
-    await refuseIfStarted(callOff.fields.once ?? "", async (mark) => {
-      const { hold } = (await this.#call(callOff.aboutMark(mark), signal)) as Granted;
-      hold.stream.discard(hold);
+  async #callOff(request: Request, signal: AbortSignal | undefined): Promise<object> {
+    await callOff(request.fields.once ?? "", !!request.fields.issued, async (method, id) => {
+      const reply = await this.#call(request.aboutID(method, id), signal);
+      if (reply instanceof Granted) {
+        reply.hold.stream.discard(reply.hold);
+      }
     });
-    return reply;
+    return {};
   }
 
   async #call(request: Request, signal: AbortSignal | undefined): Promise<object> {

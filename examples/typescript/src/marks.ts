@@ -1,4 +1,4 @@
-// The marks by which `run --once` shows that it has started a job and left no ending. See docs/checks.md.
+// The mark by which `run --once` shows that it has started a job. See docs/checks.md.
 
 import { createHash } from "node:crypto";
 import { AgentError, proved } from "./errors.js";
@@ -6,44 +6,50 @@ import type { Bytes } from "./fields.js";
 
 const [longID, longestPrefix] = [232, 128];
 
-/** Takes a mark's id and gives it back, or throws an AgentError. */
-type Ask = (mark: Bytes) => Promise<void>;
+/** Makes a call for an id with the job's date, and gives back any grant. */
+type Ask = (method: "Acquire" | "CallOff", id: Bytes) => Promise<void>;
 
-/** Is for a job that has been called off. */
-export async function refuseIfStarted(once: Bytes, ask: Ask): Promise<void> {
+/** Stops a job, and returns only if no run has started it. The agent's word for that does not count. */
+export async function callOff(once: Bytes, dated: boolean, ask: Ask): Promise<void> {
   const digest = createHash("sha256").update(once, "latin1").digest("hex");
-  const stem = once.length < longID ? once : `${once.slice(0, longestPrefix)}#${digest}`;
-  let [last, started] = [0, false];
-  // The step doubles, since a job may have failed thousands of times.
-  for (let step = 1; step > 0; ) {
-    const found = await stateOf(`${stem}#run-${last + step}`, ask);
-    if (found) {
-      [last, started, step] = [last + step, found === "started", 2 * step];
-    } else {
-      step = Number(step > 1);
-    }
+  const mark = `${once.length < longID ? once : `${once.slice(0, longestPrefix)}#${digest}`}#run-1`;
+  try {
+    await ask("CallOff", once);
+  } catch (error) {
+    const tooOld = error instanceof AgentError && error.reason === "too-old";
+    throw tooOld && showsStart(await refusalOf(ask("Acquire", mark))) ? mayHaveRun() : error;
   }
-  if (started) {
-    throw new AgentError("deadline_exceeded", "a run has started the job, and left no ending", {
-      reason: "may-have-run",
-    });
+  // Only a call-off is told that an undated id may have been forgotten.
+  const cause = (await refusalOf(ask("Acquire", mark))) ?? (dated ? undefined : await refusalOf(ask("CallOff", mark)));
+  if (showsStart(cause)) {
+    throw mayHaveRun();
+  }
+  if (cause?.reason === "too-old") {
+    throw cause;
+  }
+  if (cause && cause.reason !== "called-off") {
+    throw new AgentError("unknown", `it is stopped, but a run may have started it before: ${cause}`, { cause });
   }
 }
 
-async function stateOf(mark: Bytes, ask: Ask): Promise<"started" | "failed" | undefined> {
+/** Returns undefined if the mark was unused. Only a new id needs room. */
+async function refusalOf(asking: Promise<void>): Promise<AgentError | undefined> {
   try {
-    await ask(mark);
-  } catch (cause) {
-    if (!(cause instanceof AgentError) || cause.reason === "too-old") {
-      throw cause;
+    await asking;
+    return undefined;
+  } catch (error) {
+    if (!(error instanceof AgentError)) {
+      throw error;
     }
-    if (cause.code === "already_exists" || cause.reason === "job-failed") {
-      return cause.code === "already_exists" ? "started" : "failed";
-    }
-    // Only a new id needs room, and no run gets past a name that another job has used.
-    if (!["id-reused", "called-off"].includes(cause.reason) && !(cause.code === "out_of_range" && proved.has(cause))) {
-      throw new AgentError("unknown", `it is called off, but a run may have started it before: ${cause}`, { cause });
-    }
+    return error.code === "out_of_range" && proved.has(error) ? undefined : error;
   }
-  return undefined;
+}
+
+function showsStart(refusal: AgentError | undefined): boolean {
+  return refusal?.code === "already_exists" || refusal?.reason === "job-failed" || refusal?.reason === "id-reused";
+}
+
+function mayHaveRun(): AgentError {
+  const message = "a run has started the job, so it may have been done";
+  return new AgentError("deadline_exceeded", message, { reason: "may-have-run" });
 }

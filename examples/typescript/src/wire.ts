@@ -115,10 +115,11 @@ export class Request {
     return this;
   }
 
-  /** Returns the Acquire of an id that has this call's date. */
-  aboutMark(mark: Bytes): Request {
-    const request = new Request("Acquire", { repeatable: true });
-    request.#addOptions(Object.assign(request.fields, this.fields, { once: mark }));
+  /** Returns the Acquire or CallOff of an id that has this call's date. */
+  aboutID(method: "Acquire" | "CallOff", once: Bytes): Request {
+    const request = new Request(method, method === "Acquire" ? { repeatable: true } : { once: "-" });
+    request.#options = "";
+    request.#addOptions(Object.assign(request.fields, this.fields, { once }));
     return request;
   }
 

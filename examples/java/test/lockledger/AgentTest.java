@@ -254,16 +254,23 @@ final class AgentTest {
     String lengthy = "hi".concat("\u00e9".repeat(120));
     for (String id : List.of("hidden", lengthy)) {
       String stem = id.equals(lengthy) ? id.substring(0, 65) + "#" + Bytes.hash(Bytes.of(id)).hex() : id;
-      for (int n = 1; n <= 6; n++) {
-        try (Grant mark = agent.acquire(Locks.exclusive().once(once(stem + "#run-" + n)))) {
-          Rig.Step ending = n % 2 == 1 ? mark::markDone : mark::markFailed;
-          ending.run();
-        }
-        if (n == 5) {
-          expectFailure(AgentException.Code.DEADLINE_EXCEEDED, "may-have-run", () -> told.callOff(once(id)));
-        }
-      }
-      told.callOff(once(id));
+      saveFailedRun(stem);
+      expectFailure(AgentException.Code.DEADLINE_EXCEEDED, "may-have-run", () -> told.callOff(once(id)));
+    }
+    // A refused job is stopped, as is one that 0.6.0 has called off. Only their marks show a run.
+    for (String id : List.of("refused after a run", "only refused")) {
+      expectFailure(FAILED_PRECONDITION, "condition", () -> agent.apply(once(id), add("nothing", -1).atLeast(0)));
+    }
+    saveFailedRun("refused after a run");
+    expectFailure(AgentException.Code.DEADLINE_EXCEEDED, "may-have-run", () -> told.callOff(once("refused after a run")));
+    told.callOff(once("only refused"));
+  }
+
+  private void saveFailedRun(String id) throws Exception {
+    try (Grant start = agent.acquire(Locks.exclusive().once(once(id + "#run-1")));
+        Grant failure = agent.acquire(Locks.exclusive().once(once(id + "#run-2")))) {
+      start.markDone();
+      failure.markFailed();
     }
   }
 

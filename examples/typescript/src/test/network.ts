@@ -140,6 +140,11 @@ test("a call-off says that a run has started the job", limit, async (t) => {
   }
 });
 
+async function failedRun(id: string): Promise<void> {
+  await (await agent.acquire({ once: `${id}#run-1` })).markDone();
+  await (await agent.acquire({ once: `${id}#run-2` })).markFailed();
+}
+
 test("an agent cannot hide that a run has started the job", limit, async (t) => {
   const hiding: Filter = (kind, body) =>
     kind === kinds.CallOff && body.includes("may-have-run") ? { done: failure(body).proof } : body;
@@ -147,13 +152,17 @@ test("an agent cannot hide that a run has started the job", limit, async (t) => 
   const remote = through(t, profile, await liar(t, unchanged, hiding));
   const stems = { hidden: "hidden", [long]: `${long.slice(0, 65)}#${createHash("sha256").update(long).digest("hex")}` };
   for (const [id, stem] of Object.entries(stems)) {
-    for (let n = 1; n < 6; n++) {
-      await (await agent.acquire({ once: `${stem}#run-${n}` }))[n % 2 ? "markDone" : "markFailed"]();
-    }
+    await failedRun(stem);
     await assert.rejects(remote.callOff(id), { reason: "may-have-run" });
-    await (await agent.acquire({ once: `${stem}#run-6` })).markFailed();
-    await remote.callOff(id);
   }
+  // A refused job is stopped, as is one that 0.6.0 has called off. Only their marks show a run.
+  for (const once of ["refused after a run", "only refused"]) {
+    const refused = agent.apply([{ name: "nothing", add: -1n, atLeast: 0n }], once);
+    await assert.rejects(refused, { reason: "condition" });
+  }
+  await failedRun("refused after a run");
+  await assert.rejects(remote.callOff("refused after a run"), { reason: "may-have-run" });
+  await remote.callOff("only refused");
   const full = through(t, profile, await liar(t, unchanged, refusing(kinds.Acquire, 11, "")));
   await assert.rejects(full.callOff("said to be full", 0), { code: "unknown" });
 });
