@@ -42,15 +42,15 @@ const (
 	runsForgotten
 )
 
-func (c *Client) callOff(ctx context.Context, id Lock) (err error) {
-	found, memo := runsUnread, wire.CallOff
+func (c *Client) callOff(ctx context.Context, id Lock) error {
 	unproved := echoed.With(ctx, nil) // an agent's proof is only of the job's own id
-	if c.agents == nil {              // or else the agent does this
-		if found, err = c.barRuns(unproved, id, echoed.Of(ctx) != nil); err != nil {
-			return err
-		} else if found != noRun {
-			memo = wire.Unclear
-		}
+	found, err := c.barRuns(unproved, id)
+	if err != nil {
+		return err
+	}
+	memo := wire.CallOff
+	if found != noRun && c.agents == nil { // an agent chooses the memo itself
+		memo = wire.Unclear
 	}
 	err = c.stopID(ctx, id, memo)
 	stopped := err == nil || errors.Is(err, ErrCalledOff) || errors.Is(err, ErrCondition)
@@ -72,17 +72,19 @@ func (c *Client) callOff(ctx context.Context, id Lock) (err error) {
 	return nil
 }
 
-// barRuns calls off the first mark of a job that is unused or under way. It leaves alone that of a job which
-// has ended, so that its answer needs no other shard. Proving says that a refusal must come from the call-off itself, which has a proof.
-func (c *Client) barRuns(ctx context.Context, id Lock, proving bool) (runs, error) {
+// barRuns calls off the first mark of a job that is unused or under way. It leaves alone that of a job which has ended,
+// so that its answer needs no other shard. An agent does the same for its worker, and has no proof if a shard refuses
+// that. So the worker tries the id too, and hears of a freeze or a full shard before it has sent a write.
+func (c *Client) barRuns(ctx context.Context, id Lock) (runs, error) {
 	switch err := c.askAsAnyJob(ctx, wire.Try, id); {
-	case err == nil, errors.Is(err, ErrBusy):
-		return runsBy(c.saveID(ctx, firstMark(id), wire.CallOff))
-	case endingOf(err) != nil, proving && (errors.Is(err, ErrFull) || errors.Is(err, ErrFrozen) || errors.Is(err, ErrTooEarly)):
+	case endingOf(err) != nil:
 		return runsUnread, nil
-	default:
+	case err != nil && !errors.Is(err, ErrBusy):
 		return runsUnread, err
+	case c.agents != nil:
+		return runsUnread, nil
 	}
+	return runsBy(c.saveID(ctx, firstMark(id), wire.CallOff))
 }
 
 // readRuns asks about the first mark of a job that can no longer start. If never is set, the caller
@@ -146,14 +148,14 @@ func (c *Client) saveID(ctx context.Context, id Lock, memo wire.Memo) error {
 	return err
 }
 
-// askAsAnyJob returns how the job of an id has ended, whichever it was, or nil if the id is unused.
+// askAsAnyJob returns how the job of an id has ended, or nil if the id is unused. Behind an agent, one that named a record gives ErrIDReused.
 func (c *Client) askAsAnyJob(ctx context.Context, verb wire.Verb, id Lock) error {
 	g, err := c.newGrant(verb, []Lock{id})
 	if err != nil {
 		return err
 	}
 	job := wire.CallOff
-	if c.agents != nil { // a proof for that memo would have to be of an Apply. A job with no record fits every mark
+	if c.agents != nil { // a proof for that memo would have to be of an Apply
 		job = wire.NewMemo(nil, nil).Done()
 	}
 	ids, err := idsOf([]Lock{id}, g.claims(), job)

@@ -175,6 +175,9 @@ func TestACallOffReadsTheMarksOfEarlierRuns(t *testing.T) {
 			}
 		}
 	}
+	b.apply(nil, lockledger.Once(runmarks.Name("namesake", 1)), lockledger.Add("other", 1))
+	a.callsOff(lockledger.Once("namesake"), lockledger.ErrMayHaveRun)
+	a.callsOff(lockledger.Once("early").Issued(time.Now().Add(time.Hour)), lockledger.ErrTooEarly)
 }
 
 func TestACallOffOfAFinishedJobLeavesItsMarksAlone(t *testing.T) {

@@ -20,12 +20,13 @@ An id that was stopped earlier, as by 0.6.0, has its first mark read afterwards.
 |---|---|
 | "Started" as a state of the id | It needs new rules, a second write to an id and new checks in four languages. The marks of 0.6.0 could not be converted, since only their digests are kept. |
 | Hold the id, read the marks, and commit the memo | Only an `Apply` is told that an undated id may be forgotten, and only its proof is accepted for a call-off. |
-| Steps 2 and 3 alone | The first trial. The call-off of a finished job then spent an id, and needed a second shard that was neither down nor frozen. Behind an agent, a frozen or full shard's refusal had no proof. Step 1 ends all of those. |
+| Steps 2 and 3 alone | The first trial. The call-off of a finished job then spent an id, and needed a second shard that was neither down nor frozen. Step 1 ends both. |
+| An agent proves a refusal in step 1 by sending the call-off anyway, with the unclear memo | A thaw between the two would have left a job that never ran unclear for good. So the worker tries the id itself, before it sends a write. |
 | Ask whether the mark's name was used by a run or by a namesake | 0.6.0 did. An agent could prove a false "reused" and so hide a run. Any use now counts as a start. |
 
 ## Cost
 
-- A call-off of an unused id takes four rounds where it took three, and two ids where it took one. Without a date both are kept for good.
+- A call-off of an unused id takes four rounds where it took three, and two ids where it took one. Behind an agent it takes three more. Without a date both are kept for good.
 - While the mark's shard is down, frozen or full, the job is not stopped, and the caller is told to call again or why it cannot. 0.6.0 stopped it, and could not say whether it had run.
 - A call-off that gives up between steps 2 and 3 has already stopped `run`, which exits with 67.
 

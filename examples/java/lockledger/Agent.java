@@ -178,14 +178,27 @@ public final class Agent implements AutoCloseable {
    */
   public void callOff(Once once) throws AgentException {
     Objects.requireNonNull(once);
-    Function<Bytes, Bytes> stop = nonce -> Wire.options(nonce, once.claim(), Bytes.EMPTY, null, false);
-    Marks.callOff(Bytes.of(once.id()), () -> repeat(Wire.CALL_OFF, List.of(), once, stop), mark -> {
-      long deadline = deadlineAfter(timeout);
-      var id = new Form.Claim(Bytes.join(Bytes.zeros(1), mark), Form.EXCLUSIVE, once.nanoseconds(), null);
-      Function<Bytes, Bytes> options = nonce -> Wire.options(nonce, id, Bytes.EMPTY, null, true);
-      Stream.Hold hold = call(Wire.ACQUIRE, Form.Kind.ACQUIRE, List.of(id), null, options, deadline).hold;
-      hold.stream().release(hold);
-    });
+    var attempts = new Attempts(true, deadlineAfter(timeout), retryFor);
+    Function<Bytes, Bytes> off = nonce -> Wire.options(nonce, once.claim(), Bytes.EMPTY, null, false);
+    Marks.Stop stop = () -> call(Wire.CALL_OFF, Form.Kind.APPLY, List.of(), once, off, attempts.deadline);
+    while (true) {
+      try {
+        Marks.callOff(Bytes.of(once.id()), stop, (id, noWait) -> askAbout(id, once, noWait, attempts.deadline));
+        return;
+      } catch (AgentException e) {
+        attempts.pauseAfter(e);
+      }
+    }
+  }
+
+  /** Takes an id with a job's date, and gives it back. */
+  private void askAbout(Bytes id, Once job, boolean noWait, long deadline) throws AgentException {
+    var claim = new Form.Claim(Bytes.join(Bytes.zeros(1), id), Form.EXCLUSIVE, job.nanoseconds(), null);
+    Locks how = noWait ? Locks.exclusive().noWait() : null;
+    Function<Bytes, Bytes> options = nonce -> Wire.options(nonce, claim, Bytes.EMPTY, how, true);
+    Form.Kind form = noWait ? Form.Kind.TRY : Form.Kind.ACQUIRE;
+    Stream.Hold hold = call(Wire.ACQUIRE, form, List.of(claim), null, options, deadline).hold;
+    hold.stream().release(hold);
   }
 
   /** Waits for the locks. */

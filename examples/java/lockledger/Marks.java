@@ -12,15 +12,22 @@ final class Marks {
     void run() throws AgentException;
   }
 
-  /** Takes a mark's id and gives it back. */
+  /** Takes an id and gives it back. */
   interface Ask {
-    void run(Bytes mark) throws AgentException;
+    void run(Bytes id, boolean noWait) throws AgentException;
   }
 
   private Marks() {}
 
   /** Stops a dated job, and returns only if no run has started it. The agent's word for that does not count. */
   static void callOff(Bytes id, Stop stop, Ask ask) throws AgentException {
+    try {
+      ask.run(id, true);
+    } catch (AgentException e) { // the agent would have no proof of these, since they stop it before it gets to the id
+      if (e.proved && (e.code() == Code.OUT_OF_RANGE || e.reason().equals("frozen"))) {
+        throw e;
+      }
+    }
     try {
       stop.run();
     } catch (AgentException e) {
@@ -41,7 +48,7 @@ final class Marks {
     Bytes digest = Bytes.of("#" + Bytes.hash(id).hex());
     Bytes stem = id.size() < LONG_ID ? id : Bytes.join(id.slice(0, LONGEST_PREFIX), digest);
     try {
-      ask.run(Bytes.join(stem, Bytes.of("#run-1")));
+      ask.run(Bytes.join(stem, Bytes.of("#run-1")), false);
       return null;
     } catch (AgentException e) {
       return e.code() == Code.OUT_OF_RANGE && e.proved ? null : e;

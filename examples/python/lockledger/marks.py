@@ -7,7 +7,7 @@ from .errors import AgentError
 
 _LONG_ID, _LONGEST_PREFIX = 232, 128
 
-# Makes an Acquire or a CallOff of an id with the job's date, and gives back any grant.
+# Makes a Try, an Acquire or a CallOff of an id with the job's date, and gives back any grant.
 Ask = Callable[[str, bytes], Awaitable[None]]
 
 
@@ -15,6 +15,11 @@ async def call_off(once: bytes, dated: bool, ask: Ask) -> None:
     """Stops a job, and returns only if no run has started it. The agent's word for that does not count."""
     stem = once if len(once) < _LONG_ID else b"%b#%b" % (once[:_LONGEST_PREFIX], sha256(once).hexdigest().encode())
     mark = stem + b"#run-1"
+    try:
+        await ask("Try", once)
+    except AgentError as error:  # the agent would have no proof of these, since they stop it before it gets to the id
+        if error._proved and (error.code == "out_of_range" or error.reason == "frozen"):
+            raise
     try:
         await ask("CallOff", once)
     except AgentError as error:

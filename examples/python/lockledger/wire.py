@@ -99,8 +99,11 @@ class Request:
         return self
 
     def about_id(self, method: str, once: bytes) -> "Request":
-        """Returns the Acquire or CallOff of an id that has this call's date."""
-        request = Request("Acquire", {"repeatable": True}) if method == "Acquire" else Request(method, {"once": "-"})
+        """Returns the Try, Acquire or CallOff of an id that has this call's date."""
+        if method == "CallOff":
+            request = Request(method, {"once": "-"})
+        else:
+            request = Request("Acquire", {"repeatable": True, "noWait": method == "Try"})
         request.fields.update(self.fields, once=once)
         request._add_options(request.fields)
         return request

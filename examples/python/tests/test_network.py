@@ -180,6 +180,8 @@ class NetworkTest(AgentTest):
             agent.acquire({"once": f"{stem}#run-2"}).mark_failed()
             with self.assert_fails("deadline_exceeded", "may-have-run"):
                 remote.call_off(once)
+        with self.assert_fails("out_of_range", "too-early"):
+            remote.call_off("early", 0, issued="2099-01-01T00:00:00Z")
         # A refused job is stopped, as is one that 0.6.0 has called off. Only their marks show a run.
         for once, started in ("refused after a run", True), ("only refused", False):
             with self.assert_fails("failed_precondition", "condition"):

@@ -7,12 +7,18 @@ import type { Bytes } from "./fields.js";
 const [longID, longestPrefix] = [232, 128];
 
 /** Makes a call for an id with the job's date, and gives back any grant. */
-type Ask = (method: "Acquire" | "CallOff", id: Bytes) => Promise<void>;
+type Ask = (method: "Try" | "Acquire" | "CallOff", id: Bytes) => Promise<void>;
 
 /** Stops a job, and returns only if no run has started it. The agent's word for that does not count. */
 export async function callOff(once: Bytes, dated: boolean, ask: Ask): Promise<void> {
   const digest = createHash("sha256").update(once, "latin1").digest("hex");
   const mark = `${once.length < longID ? once : `${once.slice(0, longestPrefix)}#${digest}`}#run-1`;
+  await ask("Try", once).catch((error) => {
+    // The agent would have no proof of these, since they stop it before it gets to the id.
+    if (proved.has(error) && (error.code === "out_of_range" || error.reason === "frozen")) {
+      throw error;
+    }
+  });
   try {
     await ask("CallOff", once);
   } catch (error) {

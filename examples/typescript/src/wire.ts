@@ -115,9 +115,12 @@ export class Request {
     return this;
   }
 
-  /** Returns the Acquire or CallOff of an id that has this call's date. */
-  aboutID(method: "Acquire" | "CallOff", once: Bytes): Request {
-    const request = new Request(method, method === "Acquire" ? { repeatable: true } : { once: "-" });
+  /** Returns the Try, Acquire or CallOff of an id that has this call's date. */
+  aboutID(method: "Try" | "Acquire" | "CallOff", once: Bytes): Request {
+    const request =
+      method === "CallOff"
+        ? new Request(method, { once: "-" })
+        : new Request("Acquire", { repeatable: true, noWait: method === "Try" });
     request.#options = "";
     request.#addOptions(Object.assign(request.fields, this.fields, { once }));
     return request;

@@ -257,6 +257,8 @@ final class AgentTest {
       saveFailedRun(stem);
       expectFailure(AgentException.Code.DEADLINE_EXCEEDED, "may-have-run", () -> told.callOff(once(id)));
     }
+    var early = new Once("early", java.time.Instant.parse("2099-01-01T00:00:00Z"));
+    expectFailure(AgentException.Code.OUT_OF_RANGE, "too-early", () -> told.callOff(early));
     // A refused job is stopped, as is one that 0.6.0 has called off. Only their marks show a run.
     for (String id : List.of("refused after a run", "only refused")) {
       expectFailure(FAILED_PRECONDITION, "condition", () -> agent.apply(once(id), add("nothing", -1).atLeast(0)));

@@ -155,6 +155,7 @@ test("an agent cannot hide that a run has started the job", limit, async (t) => 
     await failedRun(stem);
     await assert.rejects(remote.callOff(id), { reason: "may-have-run" });
   }
+  await assert.rejects(remote.callOff({ once: "early", issued: "2099-01-01T00:00:00Z" }, 0), { reason: "too-early" });
   // A refused job is stopped, as is one that 0.6.0 has called off. Only their marks show a run.
   for (const once of ["refused after a run", "only refused"]) {
     const refused = agent.apply([{ name: "nothing", add: -1n, atLeast: 0n }], once);
