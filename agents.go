@@ -254,7 +254,9 @@ func (c *Client) probeThrough(ctx context.Context, name string) (batch wire.Posi
 			batch = p.Header.Position(c.member.File.ID)
 		}
 	}
-	if errors.Is(err, session.ErrForbidden) { // the key has no name in that shard
+	forbidden := g.through() != nil && errors.Is(err, session.ErrForbidden) // to the agent's own key
+	keptBack := errors.Is(err, ErrDenied) && !c.member.Rights().Reads([]byte(name)) && !wire.AnyKeyProbes.In(c.member.Newest().File.MaxRules())
+	if forbidden || keptBack {
 		err = nil
 	}
 	return batch, err

@@ -36,30 +36,40 @@ func (c *Client) watch(ctx context.Context, name string, yield func(Write, error
 	shard := c.member.File.ShardOf([]byte(name))
 	watcher := c.shards[shard].watchers.Watch(c.member, shard, name)
 	defer watcher.Close()
-	for last := (*feed.Write)(nil); ; {
+	for shown := (watched{name: name}); ; {
 		next, err := watcher.Next(ctx)
-		forgotten := false
 		if next == nil && err == nil {
 			var r *Result
 			if r, err = c.Peek(ctx, name); err == nil {
 				next = &feed.Write{New: r.Value(name), Version: r.Version(name)}
-				if next.Version >= unwritten {
-					next.Version = 0
-				}
-				forgotten = next.Version == 0 && last != nil && last.New != nil // it has been deleted since
 			}
 		}
 		if err != nil {
 			return err
-		} else if last != nil && next.Version <= last.Version && !forgotten {
-			continue
-		}
-		write := Write{Name: name, New: bytes.Clone(next.New), Version: next.Version}
-		if last != nil {
-			write.Old, next.Version = last.New, max(next.Version, last.Version)
-		}
-		if last = next; !yield(write, nil) {
+		} else if write, isNew := shown.take(next); isNew && !yield(write, nil) {
 			return errLoopLeft
 		}
 	}
+}
+
+// watched is how far a watch has come.
+type watched struct {
+	name    string
+	begun   bool
+	value   []byte
+	version uint64 // no write up to this one is new
+}
+
+// take returns what to yield for a read or a write, either of which may be old.
+func (w *watched) take(next *feed.Write) (_ Write, isNew bool) {
+	write, version := Write{Name: w.name, Old: w.value, New: bytes.Clone(next.New), Version: next.Version}, next.Version
+	if isNew = version > w.version; version >= unwritten {
+		// The rest is a floor: no forgotten write of the name is above it, and every later one is.
+		write.Version, version, isNew = 0, version-unwritten, w.value != nil
+	}
+	if isNew = isNew || !w.begun; isNew {
+		w.begun, w.value = true, next.New
+	}
+	w.version = max(w.version, version)
+	return write, isNew
 }

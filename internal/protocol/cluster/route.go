@@ -46,11 +46,14 @@ func routed(name []byte) []byte {
 	return name
 }
 
+// ProbePrefix starts the name of every probe.
+const ProbePrefix = "lockledger/ready/"
+
 // Probes names one record in each shard, to lock as a test that the shard serves.
 func (f *File) Probes() map[uint16]string {
 	names := make(map[uint16]string)
 	for i := 0; len(names) < len(f.Shards); i++ {
-		name := fmt.Sprintf("lockledger/ready/%d", i)
+		name := fmt.Sprint(ProbePrefix, i)
 		names[f.ShardOf([]byte(name))] = name
 	}
 	return names

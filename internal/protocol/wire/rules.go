@@ -191,4 +191,6 @@ const (
 const (
 	// BusyShowsLooks has an agent show a look at each id beside a try that is busy. A worker believes no busy without them.
 	BusyShowsLooks Feature = 6
+	// AnyKeyProbes has an agent send a shard's probe for a caller that may lock nothing there. Before it, a worker takes the agent's refusal for an answer.
+	AnyKeyProbes Feature = 6
 )

@@ -151,7 +151,13 @@ func (c *call) conclude(err error, now moment) {
 	}
 }
 
-func (c *call) answer(a *stream.Answer, err error) { c.table.caller.answer(c, a, err) }
+// answer ends the call, unless it has become a grant. One that is refused at once must not be started when its caller gives it up.
+func (c *call) answer(a *stream.Answer, err error) {
+	if c.state != held {
+		c.state = over
+	}
+	c.table.caller.answer(c, a, err)
+}
 
 // briefContext is a call as the context of steps that do not wait. It has the deadline, but never ends.
 type briefContext call
