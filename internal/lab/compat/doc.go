@@ -41,6 +41,9 @@
 // Its logs, in ledgers.tar.zst and ledgers-more.tar.zst, keep their undone batches and have up to eight snapshots each.
 // They fail if the ledger loses any use of a feature of rules 4. journal/fixture-of-rules-4.md says what they miss.
 //
+// rules5 is what 421be723 wrote, in the same way. Its clusters also have posts, a netting job, a batch, a peek, supplements, the marks of
+// runs that failed, were killed or were signalled, and an archive with a book. Beside them are a statement and a job with their proofs.
+//
 // books5.zip, and its like for later rules, is an archive of two shards with compressed log, a book and the counts of hours of four seconds. It has no saved state.
 // Beside it are a statement, a job, a peek and a claim with their proofs, and what the program answered. Before a release, this writes it:
 //

@@ -171,9 +171,9 @@ func TestReleasedLedgerLogsReplay(t *testing.T) {
 			replay(f.Name, must(f.Open()))
 		}
 	}
-	for _, name := range []string{"ledgers", "ledgers-more"} {
-		for header, log := range untar(filepath.Join(rulesFour, name+".tar.zst")) {
-			replay("rules4/"+header.Name, bytes.NewReader(log))
+	for _, name := range []string{rulesFour + "/ledgers", rulesFour + "/ledgers-more", rulesFive + "/ledgers"} {
+		for header, log := range untar(name + ".tar.zst") {
+			replay(filepath.Base(filepath.Dir(name))+"/"+header.Name, bytes.NewReader(log))
 		}
 	}
 }
