@@ -57,7 +57,7 @@ func sleep(ctx context.Context, d time.Duration) {
 // refusal reports whether a witness has answered that the reader may not ask.
 func refusal(err error) bool {
 	_, refused := errors.AsType[ask.Refusal](err)
-	return refused || errors.Is(err, shell.ErrDenied) || errors.Is(err, session.ErrDenied)
+	return refused || shell.TurnsAway(err) || errors.Is(err, session.ErrDenied)
 }
 
 // failures are those of one round of questions.

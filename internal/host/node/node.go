@@ -196,14 +196,21 @@ func run(ctx context.Context, dir string, o Options, load loader) error {
 	if member.Credential.Role == cluster.Gateway {
 		go ask.TellOfCallers(ctx, member, n.countCallers)
 	}
-	select {
-	case <-ctx.Done():
-		return n.stop(sh)
-	case err := <-sh.Failed():
-		if errors.Is(err, cluster.ErrLaterRelease) {
-			return err
+	for look := time.Tick(time.Second); ; {
+		select {
+		case <-ctx.Done():
+			return n.stop(sh)
+		case err := <-sh.Failed():
+			if errors.Is(err, cluster.ErrLaterRelease) {
+				return err
+			}
+			return fmt.Errorf("stopped, so as to sign nothing that may not be saved: %w", err)
+		case <-look:
+			// One that was down while the rules rose is refused before it can learn the new cluster file.
+			if err := sh.DialError(); errors.Is(err, cluster.ErrLaterRelease) {
+				return err
+			}
 		}
-		return fmt.Errorf("stopped, so as to sign nothing that may not be saved: %w", err)
 	}
 }
 

@@ -35,6 +35,11 @@ var ErrBusy = errors.New("too many handshakes are waiting")
 // ErrVersion means that the two ends are of releases that cannot talk to each other.
 var ErrVersion = errors.New("the releases differ")
 
+// TurnsAway reports whether a server will not serve this program, for its certificate or its release. No waiting mends a majority's verdict.
+func TurnsAway(err error) bool {
+	return errors.Is(err, ErrDenied) || errors.Is(err, cluster.ErrLaterRelease)
+}
+
 type answer byte
 
 const (

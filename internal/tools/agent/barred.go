@@ -14,7 +14,7 @@ import (
 
 // This file sends the callers on the network to other agents while the cluster denies this one's own key or session.
 
-var errBarred = fmt.Errorf("%w: its own key has been revoked or has expired, or its session has been evicted", errStopping)
+var errBarred = fmt.Errorf("%w: its own key has been revoked or has expired, its session has been evicted, or its release is too old for the cluster's rules", errStopping)
 
 // isOwnDenial reports whether the cluster's refusal of a request would be that of any other.
 func (c *call) isOwnDenial(err error) bool {

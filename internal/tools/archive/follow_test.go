@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -10,6 +11,7 @@ import (
 	"path/filepath"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
 	"github.com/lockledger/lockledger/internal/lab/knownbug"
@@ -198,5 +200,25 @@ func TestAnArchiveThatIsBehindSkipsLogOnlyWithoutABook(t *testing.T) {
 		if skipped := c.tip.Index > early; skipped != (books == 0) {
 			t.Errorf("with %d books it goes on after batch %d, and had %d", books, c.tip.Index, early)
 		}
+	}
+}
+
+func TestAnArchiveThatIsTooOldForTheRulesStopsAndSaysSo(t *testing.T) {
+	d := followtest.NewDisk(t)
+	d.Show()
+	old := d.Client(cluster.Reader, 0)
+	d.Fixture = d.Under(cluster.KnownRules + 1)
+	followtest.Serve(t, 3, d)
+	k, err := Keep(t.TempDir(), old.File)
+	check(t, err)
+	defer k.Close()
+	w, err := k.writer(0)
+	check(t, err)
+	c := &copier{Writer: w, witnesses: follow.Connect(old, 0), log: slog.Default()}
+	defer c.witnesses.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	if err := errors.Join(c.beginRun(wire.Position{}, 0), c.follow(ctx)); !errors.Is(err, cluster.ErrLaterRelease) {
+		t.Errorf("it ends with %v", err)
 	}
 }

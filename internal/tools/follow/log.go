@@ -104,7 +104,7 @@ func (l *Log) Next(ctx context.Context) (*Stretch, error) {
 			return nil, err
 		case errors.Is(err, ErrGone):
 			gone[l.source] = true
-		case errors.Is(err, shell.ErrDenied) && !errors.Is(err, cluster.ErrForeign):
+		case shell.TurnsAway(err) && !errors.Is(err, cluster.ErrForeign):
 			if foreign[l.source] = true; len(foreign) >= l.w.quorum() {
 				return nil, fmt.Errorf("the witnesses no longer admit this profile: %w", err)
 			}

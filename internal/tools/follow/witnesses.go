@@ -5,7 +5,6 @@ package follow
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -120,7 +119,7 @@ func poll[T any](ctx context.Context, w *Witnesses, good func(T) bool, f func(ct
 		o := <-outcomes
 		if o.err != nil {
 			// A witness that turns the caller away explains more than one that is down.
-			if refused(o.err) || !refused(failure) && !errors.Is(failure, shell.ErrDenied) {
+			if refused(o.err) || !refused(failure) && !shell.TurnsAway(failure) {
 				failure = o.err
 			}
 			continue
