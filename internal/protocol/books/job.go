@@ -15,7 +15,7 @@ import (
 type Job struct {
 	// Spent is the id's own write.
 	Spent  Line
-	Writes []Line // ascending by name
+	Writes []Line // ascending by name; they need not repeat the ids
 	// Before has the write before each of those, where it was found, which proves the old value.
 	Before []Line
 }
@@ -58,10 +58,18 @@ func (j *Job) Check(f *cluster.File) (u Unproved, _ error) {
 	if err := j.Spent.Check(f); err != nil {
 		return u, fmt.Errorf("its id: %w", err)
 	}
-	before := j.Before
+	before, sealed := j.Before, map[string]bool{}
+	check := func(l *Line) error { // thousands of lines can share a certificate
+		seal := string(codec.Append(nil, &l.Seal))
+		if sealed[seal] {
+			return l.Under(f)
+		}
+		sealed[seal] = true
+		return l.Check(f)
+	}
 	for i := range j.Writes {
 		l := &j.Writes[i]
-		err := l.Check(f)
+		err := check(l)
 		switch {
 		case err != nil:
 		case wire.IsOnce(l.Name) || i > 0 && bytes.Compare(j.Writes[i-1].Name, l.Name) >= 0:
@@ -75,7 +83,7 @@ func (j *Job) Check(f *cluster.File) (u Unproved, _ error) {
 		if err == nil && len(before) > 0 && bytes.Equal(before[0].Name, l.Name) {
 			var leaps bool
 			if leaps, err = l.Follows(&before[0]); err == nil {
-				err = before[0].Check(f)
+				err = check(&before[0])
 			}
 			proved, before = !leaps, before[1:]
 		}

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"fmt"
 	"os"
@@ -54,6 +55,18 @@ func (a *Archive) Spans(shard uint16) (spans []Span, _ error) {
 		}
 	}
 	return spans, err
+}
+
+// TimeOf returns a time by which a batch had been certified. It reads that from the log, since the times in the index are unsigned.
+func (a *Archive) TimeOf(ctx context.Context, shard uint16, batch uint64) (time.Time, error) {
+	s, err := a.stretchAfter(ctx, shard, batch-1)
+	if err == nil {
+		err = s.Authentic(a.file, shard)
+	}
+	if err != nil {
+		return time.Time{}, err
+	}
+	return s.Latest(a.file), nil
 }
 
 // StateBefore loads the last saved state from which a replay comes to a batch.

@@ -49,6 +49,7 @@ func (b *bank) answersAsPosted(t *testing.T, r *Reader, rng *rand.Rand, question
 		}
 		var writes []posting
 		for _, l := range jobs[0].Writes {
+			l.Spent, l.Elsewhere = jobs[0].Spent.Spent, jobs[0].Spent.Elsewhere
 			writes = append(writes, postingOf(&l))
 		}
 		if unproved, err := jobs[0].Check(b.File); err != nil || len(unproved.Old) > 0 || !slices.Equal(writes, b.jobs[id]) {
@@ -120,7 +121,7 @@ func TestAMergeUnderAReaderOrBeforeACrashRepeatsNoLine(t *testing.T) {
 		t.Fatalf("%v are left, beside %v", left, replaced)
 	}
 	var lines []posting
-	w := &walk{course: r.course(books.Question{Name: name}), each: func(l *books.Line) error { lines = append(lines, postingOf(l)); return nil }}
+	w := r.walk(books.Question{Name: name}, func(l *books.Line) error { lines = append(lines, postingOf(l)); return nil })
 	if check(t, w.read(t.Context(), listed)); !slices.Equal(lines, b.posted[name]) {
 		t.Errorf("a reader that had listed the old volumes gets %+v", lines)
 	}
@@ -291,6 +292,7 @@ func TestACheckFindsABookThatIsNotTheLogs(t *testing.T) {
 	name, other := b.name("acct/", 0), b.name("other/", 0)
 	b.decide(b.name(wire.OncePrefix+"a", 0)[1:], name)
 	b.decide(b.name(wire.OncePrefix+"b", 0)[1:], other)
+	b.stamp(0)
 	earlier := func(by time.Duration) func(*scribe, *follow.Step) {
 		return func(_ *scribe, step *follow.Step) {
 			step.When = follow.When{Earliest: step.Earliest.Add(-by), Latest: step.Earliest.Add(-by)}
@@ -304,6 +306,11 @@ func TestACheckFindsABookThatIsNotTheLogs(t *testing.T) {
 		"too few commits": func(s *scribe, _ *follow.Step) { s.wanted = map[string]bool{name: true} },
 		"another time than the log": func(_ *scribe, step *follow.Step) {
 			step.When = follow.When{Earliest: time.Unix(1, 0), Latest: time.Unix(1, 0)}
+		},
+		"a later end": func(_ *scribe, step *follow.Step) {
+			if step.Header.Index == b.logs[0].Ledger.Tip().Index {
+				step.When = follow.When{Earliest: step.Latest.Add(time.Hour), Latest: step.Latest.Add(time.Hour)}
+			}
 		},
 		"does not list its pages": func(s *scribe, _ *follow.Step) { s.collect(-1); s.entries = nil },
 	} {

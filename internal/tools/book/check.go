@@ -2,6 +2,7 @@ package book
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/protocol/books"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
 	"github.com/lockledger/lockledger/internal/tools/archive"
 	"github.com/lockledger/lockledger/internal/tools/follow"
 )
@@ -111,7 +113,7 @@ func (c *checker) run(ctx context.Context) (err error) {
 		}
 		if len(rest) == 0 {
 			return follow.ErrEnough
-		} else if err := c.skipTo(index); err != nil {
+		} else if err := cmp.Or(c.skipTo(index), c.checkEnd(ctx, rest[0], step)); err != nil {
 			return err
 		}
 		writer.from = rest[0].First
@@ -124,6 +126,19 @@ func (c *checker) run(ctx context.Context) (err error) {
 		return err
 	}
 	return c.skipTo(math.MaxUint64)
+}
+
+// checkEnd holds a volume's end to its last batch, since a reader that has passed a period's end reads no further.
+func (c *checker) checkEnd(ctx context.Context, p piece, step *follow.Step) error {
+	if p.Last != step.Header.Index {
+		return nil
+	}
+	opened, err := c.open(ctx, p, search{})
+	defer closeAll(opened)
+	if len(opened) > 0 && opened[0].Last == p.Last && opened[0].end > step.Nanos().Latest+int64(wire.ClocksAgree) {
+		return c.differs(p.Last, "a later end than the log")
+	}
+	return err
 }
 
 func (c *checker) differs(batch uint64, what string) error {

@@ -17,6 +17,7 @@ func (r *Reader) Jobs(ctx context.Context, id string, proved bool) ([]books.Job,
 	if err := books.CheckID(id); err != nil {
 		return nil, nil, err
 	}
+	r.only = ""
 	w := &uses{course: r.course(books.Question{Name: name})}
 	err := w.find(ctx)
 	if err == nil {
@@ -84,40 +85,16 @@ func (w *uses) read(ctx context.Context, pieces []piece) error {
 	})
 }
 
+// job has the ids only in its own line. A commit can have hundreds, and thousands of writes.
 func (t *transfer) job(name string) books.Job {
 	job := books.Job{Spent: *t.line(t.own, t.own.write(name))}
 	for _, part := range append([]*commit{t.own}, t.others...) {
 		for i := range part.writes {
 			if w := &part.writes[i]; !wire.IsOnce(w.Name) {
-				job.Writes = append(job.Writes, *t.line(part, w))
+				job.Writes = append(job.Writes, *t.bare(part, w))
 			}
 		}
 	}
 	slices.SortFunc(job.Writes, func(a, b books.Line) int { return bytes.Compare(a.Name, b.Name) })
 	return job
-}
-
-func (r *Reader) addBefore(ctx context.Context, job *books.Job) error {
-	for i := range job.Writes {
-		l := &job.Writes[i]
-		if l.IsFirst() {
-			continue
-		}
-		name, batch := string(l.Name), l.Seal.Batch()
-		pieces, err := r.pieces(batch.Shard)
-		if err != nil {
-			return err
-		}
-		pieces = slices.DeleteFunc(pieces, func(p piece) bool { return p.First > batch.Index })
-		before, err := r.lastWrites(ctx, pieces, name, func(m *commit) bool { return m.write(name).Version() < l.Version() })
-		if err != nil {
-			return err
-		} else if len(before) == 0 {
-			continue
-		}
-		if _, err := l.Follows(before[len(before)-1]); err == nil {
-			job.Before = append(job.Before, *before[len(before)-1])
-		}
-	}
-	return nil
 }

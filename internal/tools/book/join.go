@@ -30,8 +30,11 @@ type transfer struct {
 	partial bool
 }
 
-// decided bounds the time of a pin's decision, by its grant and its write.
+// decided bounds the time of its decision. That of a pin lies between its grant and its write.
 func (m *commit) decided() books.When {
+	if !m.pinned {
+		return m.when
+	}
 	return books.When{Earliest: min(m.since, m.when.Earliest), Latest: m.when.Latest}
 }
 
@@ -46,9 +49,15 @@ func (t *transfer) when() books.When {
 	return t.own.when.Settled()
 }
 
-// line makes that of a write of one of the parts.
+// bare makes the line of a write of one of the parts, without the commit's ids.
+func (t *transfer) bare(part *commit, w *books.Write) *books.Line {
+	return &books.Line{Write: *w, When: t.when(), Key: part.key, Partial: t.partial, Place: part.place, Seal: part.seal}
+}
+
+// line is bare with the ids.
 func (t *transfer) line(part *commit, w *books.Write) *books.Line {
-	l := &books.Line{Write: *w, When: t.when(), Key: part.key, Partial: t.partial, Spent: part.ids(), Place: part.place, Seal: part.seal}
+	l := t.bare(part, w)
+	l.Spent = part.ids()
 	for _, other := range append([]*commit{t.own}, t.others...) {
 		for _, id := range other.ids() {
 			if other != part {
@@ -141,7 +150,7 @@ func (r *Reader) findLegs(ctx context.Context, legs map[string]books.When, what 
 		if err != nil {
 			return nil, err
 		}
-		first, end := overlapping(pieces, books.Period{From: around.Earliest - usuallyWithin, To: around.Latest + usuallyWithin})
+		first, end := r.overlapping(ctx, pieces, books.Period{From: around.Earliest - usuallyWithin, To: around.Latest + usuallyWithin})
 		near = append(near, pieces[first:end]...)
 		for i, p := range pieces {
 			if p.booked != nil || i == end || i < first && what == theirHomes || i > end && what == theirPins {
@@ -227,9 +236,20 @@ func distance(a, b books.When) int64 {
 
 // overlapping returns the pieces from the first that may reach into a period to the last that is known to begin before its end.
 // The one after may do so too, if it has no volume.
-func overlapping(pieces []piece, p books.Period) (first, end int) {
+func (r *Reader) overlapping(ctx context.Context, pieces []piece, p books.Period) (first, end int) {
 	for first < len(pieces) && pieces[first].endsBefore(p.From) {
 		first++
+	}
+	// The index only says where to look. Log is left out once a batch's own time bears that out.
+	before := func(of piece, batch uint64) bool {
+		t, err := r.Archive.TimeOf(ctx, of.shard, batch)
+		return err == nil && t.UnixNano() < p.From
+	}
+	for ; first > 0 && pieces[first-1].booked == nil; first-- {
+		next, last := pieces[min(first, len(pieces)-1)], pieces[first-1]
+		if first < len(pieces) && (next.booked != nil && next.times.Earliest < p.From || before(next, next.First)) || before(last, last.Last) {
+			break
+		}
 	}
 	for end = len(pieces); end > first+1 && p.EndsBy(pieces[end-1].times.Earliest-int64(wire.ClocksAgree)); {
 		end--

@@ -12,17 +12,16 @@ import (
 	"github.com/lockledger/lockledger/internal/protocol/books"
 	"github.com/lockledger/lockledger/internal/protocol/feed"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
+	"github.com/lockledger/lockledger/internal/tools/pack"
 )
 
 // Each write has its whole path, and the compression of a page stores the hashes that they share once.
 // A page ends with the commit that takes it past this size. A larger one would be slower to read for one line.
 const pageSize = 48 << 10
 
-// Neither fails with these options.
 var (
-	packer, _   = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest))
-	unpacker, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(1<<30))
-	unpacked    = sync.Pool{New: func() any { return new([]byte) }}
+	packer, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest)) // which cannot fail
+	unpacked  = sync.Pool{New: func() any { return new([]byte) }}
 )
 
 // commit is what one request has written in one shard.
@@ -36,7 +35,8 @@ type commit struct {
 	writes []books.Write
 	place  books.Place // if it has writes
 
-	*heading // of its page
+	*heading     // of its page
+	size     int // of the encoding, into which it points
 }
 
 // Code implements codec.Format.
@@ -50,6 +50,20 @@ func (m *commit) Code(c *codec.Coder) {
 	if codec.List(c, &m.writes, (*books.Write).Code); len(m.writes) > 0 {
 		m.place.Code(c)
 	}
+}
+
+// decode copies what it keeps. Of a large commit that is only the ids and one record's write, if a record is named.
+func (m *commit) decode(encoded []byte, only string) error {
+	if only == "" || len(encoded) < pageSize/16 {
+		m.size = len(encoded)
+		return codec.Decode(bytes.Clone(encoded), m)
+	}
+	var whole commit
+	if err := codec.Decode(encoded, &whole); err != nil {
+		return err
+	}
+	whole.writes = slices.DeleteFunc(whole.writes, func(w books.Write) bool { return !wire.IsOnce(w.Name) && string(w.Name) != only })
+	return m.decode(codec.Append(nil, &whole), "")
 }
 
 func (m *commit) keys(yield func(string) bool) {
@@ -139,7 +153,7 @@ func (v *volume) commitsAt(at int64, key string) (commits []*commit, next int64,
 	room := unpacked.Get().(*[]byte)
 	defer unpacked.Put(room)
 	var p page
-	if *room, err = unpacker.DecodeAll(b[4:size], (*room)[:0]); err == nil {
+	if *room, err = pack.Expand(*room, b[4:size]); err == nil {
 		err = codec.Decode(*room, &p)
 	}
 	h := new(heading)
@@ -149,7 +163,7 @@ func (v *volume) commitsAt(at int64, key string) (commits []*commit, next int64,
 	for _, encoded := range p.commits {
 		if err == nil && bytes.Contains(encoded, []byte(key)) {
 			m := &commit{heading: h}
-			commits, err = append(commits, m), codec.Decode(bytes.Clone(encoded), m)
+			commits, err = append(commits, m), m.decode(encoded, v.only)
 		}
 	}
 	if err != nil {

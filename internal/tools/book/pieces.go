@@ -41,6 +41,8 @@ type Reader struct {
 	// OnlyBook replays nothing.
 	OnlyBook bool
 
+	// only, if set, is the one record whose writes the question needs, beside ids.
+	only string
 	// CatchUp sets these. Asked is the time of the question, if only a running archive tells of the present.
 	// No log is needed after a shard's batch in enough.
 	horizons map[uint16]horizon
@@ -187,6 +189,7 @@ func volumes[T any](ctx context.Context, r *Reader, pieces []piece, s search, lo
 					<-replays
 				}
 				for i := 0; out.err == nil && i < len(out.volumes); i++ {
+					out.volumes[i].only = r.only
 					out.seen = append(out.seen, *new(T))
 					out.seen[i], out.err = look(out.volumes[i])
 				}

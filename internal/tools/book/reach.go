@@ -145,10 +145,14 @@ func (r *Reader) unbroken(ctx context.Context, pieces []piece, from int64) (last
 		} else if p.First != last.Last+1 && cmp.Or(p.times.Earliest, from) >= from {
 			break
 		}
-		last.Last, last.end, reached = p.Last, p.times.Latest, &pieces[i]
+		last.Last, reached = p.Last, &pieces[i]
 	}
-	if reached == nil || reached.booked == nil {
+	if reached == nil {
 		return last, nil
+	} else if reached.booked == nil {
+		end, err := r.Archive.TimeOf(ctx, reached.shard, reached.Last)
+		last.end = end.UnixNano()
+		return last, err
 	}
 	opened, err := r.open(ctx, *reached, search{})
 	defer closeAll(opened)

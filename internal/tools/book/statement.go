@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// So many commits are joined with their other shards' at once.
-	joinedAtOnce = 1 << 14
+	// So many commits, of so many bytes, are joined with their other shards' at once.
+	joinedAtOnce, bytesAtOnce = 1 << 14, 32 << 20
 	// At most so many writes on each side of a period go to prove its end. One mostly does.
 	mostAround = 16
 )
@@ -22,12 +22,12 @@ func (r *Reader) Statement(ctx context.Context, q books.Question, each func(*boo
 	if err := books.CheckName(q.Name); err != nil {
 		return nil, err
 	}
-	w := &walk{course: r.course(q), each: each, search: search{keys: map[string]bool{q.Name: true}}}
+	w := r.walk(q, each)
 	pieces, err := r.needed(w.Shard)
 	if err != nil {
 		return nil, err
 	}
-	first, end := overlapping(pieces, q.Period)
+	first, end := r.overlapping(ctx, pieces, q.Period)
 	for w.begun = q.After.Batch != 0; first < end-1 && pieces[first].Last < q.After.Batch; {
 		first++
 	}
@@ -37,7 +37,7 @@ func (r *Reader) Statement(ctx context.Context, q books.Question, each func(*boo
 	if q.To != 0 && !q.Around {
 		w.until = q.To + int64(wire.ClocksAgree)
 	}
-	if w.earlier = pieces[:first]; first > 0 {
+	if w.pieces, w.earlier = pieces, pieces[:first]; first > 0 {
 		w.skip(pieces[first-1])
 	}
 	err = w.read(ctx, pieces[first:end])
@@ -60,16 +60,25 @@ type walk struct {
 	search
 	each func(*books.Line) error
 
+	pieces  []piece
 	earlier []piece // than those that it reads
 	found   []*commit
+	weight  int          // of those
 	last    *books.Write // that was found
 	unsure  int          // how many of the Gaps may hide no write
 	undated []books.When // further gaps, in other shards
 	begun   bool         // a line has been given
-	// outside has the writes since the last of the period, or the last few before the first.
+	// outside has the first few writes since the last of the period, or the last few before the first.
 	outside []*books.Line
 	given   *books.Line // the last of those
 	closed  bool        // one that is outside is proved to be after the period
+	skipped bool        // there are more than it has
+	all     bool        // every write is given, whatever its time
+}
+
+func (r *Reader) walk(q books.Question, each func(*books.Line) error) *walk {
+	r.only = q.Name
+	return &walk{course: r.course(q), each: each, search: search{keys: map[string]bool{q.Name: true}}}
 }
 
 func (w *walk) read(ctx context.Context, pieces []piece) error {
@@ -112,7 +121,11 @@ func (w *walk) add(ctx context.Context, m *commit) error {
 	} else if lacks, _ := w.Covers(w.Period); w.UpToGap && len(lacks.Gaps) > 0 {
 		return errFound
 	}
-	if w.found = append(w.found, m); len(w.found) < joinedAtOnce {
+	if w.begun && len(w.outside) >= mostAround && len(w.found) == 0 && w.EndsBy(m.decided().Earliest-usuallyWithin) {
+		w.skipped = true // without a join, since it is well after the period
+		return nil
+	}
+	if w.found, w.weight = append(w.found, m), w.weight+m.size; len(w.found) < joinedAtOnce && w.weight < bytesAtOnce {
 		return nil
 	}
 	return w.flush(ctx)
@@ -135,7 +148,7 @@ func (w *walk) flush(ctx context.Context) error {
 		}
 		err = w.give(ctx, l)
 	}
-	w.found = nil
+	w.found, w.weight = nil, 0
 	return err
 }
 
@@ -149,6 +162,8 @@ func (w *walk) noteUndated(decided books.When) {
 
 func (w *walk) give(ctx context.Context, l *books.Line) error {
 	switch {
+	case w.all:
+		return w.each(l)
 	case !w.Around && !w.Has(l.When):
 		return nil
 	case !w.Around:
@@ -161,12 +176,34 @@ func (w *walk) give(ctx context.Context, l *books.Line) error {
 	if err := w.begin(ctx, l); err != nil {
 		return err
 	}
-	if w.outside = append(w.outside, l); !w.Has(l.When) {
+	if !w.Has(l.When) {
+		if w.skipped = w.skipped || len(w.outside) >= mostAround; !w.skipped {
+			w.outside = append(w.outside, l)
+		}
 		w.closed = w.closed || w.EndsBy(l.Seal.CertifiedFrom())
 		return nil
 	}
-	w.closed = false
-	return w.giveOutside()
+	err := w.giveOutside()
+	if err == nil && w.skipped {
+		err = w.giveSkipped(ctx, l.Cursor())
+	}
+	if err != nil {
+		return err
+	}
+	w.given, w.closed, w.skipped = l, false, false
+	return w.each(l)
+}
+
+// giveSkipped reads the writes up to a line again. That is needed only if clocks were set back, so that the period goes on after them.
+func (w *walk) giveSkipped(ctx context.Context, upTo books.Cursor) error {
+	again := w.walk(books.Question{Name: w.Name, Period: w.Period, After: w.given.Cursor()}, func(l *books.Line) error {
+		if l.Version() >= upTo.Version {
+			return nil
+		}
+		return w.each(l)
+	})
+	again.all, again.begun = true, true
+	return again.read(ctx, slices.DeleteFunc(slices.Clone(w.pieces), func(p piece) bool { return p.Last < again.After.Batch || p.First > upTo.Batch }))
 }
 
 func (w *walk) giveOutside() (err error) {
@@ -185,7 +222,7 @@ func (w *walk) begin(ctx context.Context, next *books.Line) error {
 	w.begun = true
 	proves := func(l *books.Line) bool { return l.IsFirst() || l.Seal.SentBy() < w.From }
 	if first := cmp.Or(append(slices.Clone(w.outside), next)...); (first == nil || !first.IsFirst()) && !slices.ContainsFunc(w.outside, proves) {
-		earlier, err := w.lastWrites(ctx, w.earlier, w.Name, func(*commit) bool { return true })
+		earlier, err := w.lastWrites(ctx, w.earlier, w.Name)
 		if err != nil {
 			return err
 		}
@@ -204,9 +241,8 @@ func (w *walk) begin(ctx context.Context, next *books.Line) error {
 	return w.giveOutside()
 }
 
-// lastWrites returns the last few of a record's in the latest of some pieces that has one which counts. It stops at a gap, and replays only a little.
-func (r *Reader) lastWrites(ctx context.Context, pieces []piece, name string, counts func(*commit) bool) (lines []*books.Line, _ error) {
-	var back []piece
+// backwards returns the last of some pieces, latest first. It stops at a gap, and before more than a little would be replayed.
+func backwards(pieces []piece) (back []piece) {
 	var cost int64
 	for i, p := range slices.Backward(pieces) {
 		if cost += p.cost; cost > cheap || i+1 < len(pieces) && p.Last+1 != pieces[i+1].First {
@@ -214,13 +250,18 @@ func (r *Reader) lastWrites(ctx context.Context, pieces []piece, name string, co
 		}
 		back = append(back, p)
 	}
+	return back
+}
+
+// lastWrites returns the last few of a record's, in the latest of some pieces that has one.
+func (r *Reader) lastWrites(ctx context.Context, pieces []piece, name string) (lines []*books.Line, _ error) {
 	var found []*commit
-	err := volumes(ctx, r, back, search{keys: map[string]bool{name: true}}, func(v *volume) ([]int64, error) { return v.pagesOf(name) }, func(v *volume, pages []int64) error {
+	err := volumes(ctx, r, backwards(pieces), search{keys: map[string]bool{name: true}}, func(v *volume) ([]int64, error) { return v.pagesOf(name) }, func(v *volume, pages []int64) error {
 		for ; len(pages) > 0 && len(found) == 0; pages = pages[:max(len(pages)-mostAround, 0)] {
 			for m, err := range v.commits(pages[max(len(pages)-mostAround, 0):], name) {
 				if err != nil {
 					return err
-				} else if m.write(name) != nil && counts(m) {
+				} else if m.write(name) != nil {
 					found = append(found, m)
 				}
 			}
@@ -254,7 +295,7 @@ func (w *walk) finish(ctx context.Context) error {
 	} else if err := w.begin(ctx, nil); err != nil {
 		return err
 	}
-	for _, l := range w.outside[:min(len(w.outside), mostAround)] {
+	for _, l := range w.outside {
 		if w.given != nil {
 			if _, err := l.Follows(w.given); err != nil { // a gap lies between them
 				return nil //nolint:nilerr // so the end stays unproved

@@ -141,6 +141,7 @@ type volume struct {
 	asked archive.Batches
 	// booked is false for a replay's, which has only the commits that were asked for.
 	booked bool
+	only   string // as in its Reader
 }
 
 func openVolume(path string) (*volume, error) {

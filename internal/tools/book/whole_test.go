@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"testing"
 	"time"
@@ -18,6 +19,7 @@ import (
 	"github.com/lockledger/lockledger/internal/tools/archive/archivetest"
 	"github.com/lockledger/lockledger/internal/tools/follow"
 	"github.com/lockledger/lockledger/internal/tools/follow/followtest"
+	"github.com/lockledger/lockledger/internal/tools/pack"
 )
 
 // horizons are what the witnesses would say now.
@@ -202,5 +204,48 @@ func TestACheckTellsOfLogThatTheBookLacks(t *testing.T) {
 	writeBook(t, a)
 	if checked, err := Check(t.Context(), a); err != nil || len(checked.Lacks) > 0 {
 		t.Errorf("a whole book gives %+v, %v", checked, err)
+	}
+}
+
+func TestAStatementRestsOnNoTimeOfTheIndex(t *testing.T) {
+	t.Parallel()
+	b := newBank(t)
+	name := b.name("acct/", 0)
+	b.idle()
+	b.decide(b.name(wire.OncePrefix, 0)[1:], name)
+	q := books.Question{Name: name, Period: books.Period{From: b.now, To: b.now + 1}}
+	for range 3 * shape.PerSpan {
+		b.stamp(0)
+	}
+	a := b.archive()
+	path, index := filepath.Join(a.Dir(), "shard-0", "index"), []byte(nil)
+	_, err := pack.Read(path, "archive-index", func(record []byte) error { index = record; return nil })
+	check(t, err)
+	forged, err := pack.Create(path, "archive-index")
+	check(t, err)
+	check(t, forged.Add(regexp.MustCompile(`"time":"\d+`).ReplaceAll(index, []byte(`"time":"2001`))))
+	_, err = forged.Commit()
+	check(t, err)
+	if lines, _, _, err := statement(t, &Reader{Archive: a}, q); err != nil || !slices.Equal(lines, b.posted[name]) {
+		t.Errorf("the lines are %+v (%v)", lines, err)
+	}
+}
+
+// It is not parallel, since it makes every replay costly.
+func TestNoCostlyLogFromAfterTheQuestionIsReplayed(t *testing.T) {
+	defer func(was int64) { cheap = was }(cheap)
+	cheap = 0
+	b := newBank(t)
+	name := b.name("acct/", 0)
+	b.decide(b.name(wire.OncePrefix+"a", 0)[1:], name)
+	a, asked := b.archive(), b.horizons()
+	writeBook(t, a)
+	b.decide(b.name(wire.OncePrefix+"b", 0)[1:], name)
+	archivetest.Extend(t, a.Dir(), b.File, shape, b.sources...)
+	for want, horizons := range map[int]map[uint16]horizon{1: asked, 2: b.horizons()} {
+		r := &Reader{Archive: a, horizons: horizons, enough: map[uint16]uint64{0: horizons[0].asked}}
+		if lines, _, reach, err := statement(t, r, books.Question{Name: name}); err != nil || len(lines) != want || !reach.Current || r.awaitsBook() != (want == 2) {
+			t.Errorf("%d lines were acknowledged, and it gives %+v up to %+v (%v)", want, lines, reach, err)
+		}
 	}
 }

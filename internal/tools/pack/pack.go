@@ -5,7 +5,7 @@
 //	0xffffffff, SHA-256 of all that comes before it
 //
 // Integers are big-endian. The CRC finds damage before a record is used; the
-// hash shows that the file is whole, and names it. In version 3, the bytes of each record are a zstd frame.
+// hash shows that the file is whole, and names it. In version 3, the bytes of each record are a zstd frame, as Expand takes it.
 package pack
 
 import (
@@ -45,11 +45,8 @@ var (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// Neither fails with these options. The record's own checksum covers a frame.
-var (
-	packer, _   = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false), zstd.WithZeroFrames(true))
-	unpacker, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(end))
-)
+// It cannot fail with these options. The record's own checksum covers a frame.
+var packer, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false), zstd.WithZeroFrames(true))
 
 func magic(version int, kind string) string { return fmt.Sprintf("%s%d/%s\n", family, version, kind) }
 
@@ -179,7 +176,7 @@ func (r *Reader) Next() ([]byte, error) {
 		return nil, ErrDamaged
 	}
 	if r.Version == Compressed {
-		return unpacker.DecodeAll(b[:size], nil)
+		return Expand(nil, b[:size])
 	}
 	return b[:size:size], nil
 }

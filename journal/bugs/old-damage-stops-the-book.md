@@ -1,6 +1,6 @@
 # One damaged file of log stopped all later booking
 
-**Found by** an independent reading of the code.
+**Found by** an independent reading of the code, and then an independent test.
 
 **How it showed.** In a test with the second file of log cut short, the book never got past it. With [log kept until it is booked](log-is-dropped-before-it-is-booked.md), that would also have been the end of all statements.
 
