@@ -26,4 +26,4 @@ This reverses [the earlier decision](../job-results.md#what-no-rule-ends): a cor
 
 **Cost.** A break: a job that locks a guard exclusively beside its data must keep it.
 
-**What no rule sees.** A job that hides a failure before its first write is like one that declines to write. Its id is saved as done, with no record changed.
+**What no rule sees.** A job that hides a failure before its first write is like one that declines to write. Its id was saved as done, with no record changed, until [a later rule](hidden-failure-saved-as-done.md).

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import lockledger.AgentException.Code;
 import lockledger.checks.Bytes;
@@ -136,13 +137,16 @@ public final class Agent implements AutoCloseable {
       formOf(Form.Kind.APPLY, claimsOf(job.changes()), job.once());
     }
     long deadline = deadlineAfter(timeout);
-    return Batch.run(List.copyOf(jobs), (job, line, place) -> sendInTurn(job, line, place, deadline), job -> {
+    var last = new AtomicReference<Checked>(); // replies are awaited in their order
+    return Batch.run(List.copyOf(jobs), (job, line, place) -> sendInTurn(job, line, place, deadline, last), job -> {
       Agent view = withTimeout(Duration.ofNanos(deadline - System.nanoTime()));
       return view.applyAs(job.once(), job.changes().toArray(Change[]::new));
     });
   }
 
-  private Batch.Reply sendInTurn(Batch.Job job, Bytes line, int place, long deadline) throws AgentException {
+  /** `last` has the job of the line whose reply was awaited last, if that was proved. */
+  private Batch.Reply sendInTurn(Batch.Job job, Bytes line, int place, long deadline, AtomicReference<Checked> last)
+      throws AgentException {
     List<Form.Claim> claims = claimsOf(job.changes());
     Bytes nonce = Wire.newNonce(), turn = Bytes.join(line, Bytes.number(4, place));
     var checked = new Checked(network.profile.trust, formOf(Form.Kind.APPLY, claims, job.once()), nonce);
@@ -154,8 +158,25 @@ public final class Agent implements AutoCloseable {
     Bytes options = Wire.withTurn(options(job.once(), null, false).apply(nonce), turn);
     var sent = stream.start(Wire.APPLY, Bytes.join(options, Wire.records(Wire.APPLY, claims)), null);
     return () -> {
+      Checked before = last.getAndSet(null);
       Stream.Answer answer = stream.await(sent, deadline);
-      new Judge(network, stream, Wire.APPLY, checked, nonce).require(answer, proof -> checked.check(then, proof));
+      var judge = new Judge(network, stream, Wire.APPLY, checked, nonce);
+      AgentException refusal = null;
+      try {
+        judge.require(answer, proof -> checked.check(then, proof));
+      } catch (AgentException e) {
+        if (!e.proved) {
+          throw e;
+        }
+        refusal = e;
+      }
+      last.set(checked);
+      if (before != null && place > 0) {
+        judge.checkTurn(before, answer);
+      }
+      if (refusal != null) {
+        throw refusal;
+      }
       return recordsOf(new Done(checked, null), claims);
     };
   }
@@ -209,7 +230,7 @@ public final class Agent implements AutoCloseable {
   /**
    * Runs job under the locks and commits what it has set, or nothing if it throws. Returns the job's result.
    *
-   * <p>A job that writes any of its exclusive records must set, delete or keep each of them. Otherwise nothing is
+   * <p>A job that writes or has an id must set, delete or keep each of its exclusive records. Otherwise nothing is
    * written, its id is marked as failed, and update throws an IllegalStateException.
    *
    * <p>After a passing failure it starts again, unless the job has itself ended the grant. A commit that may have been

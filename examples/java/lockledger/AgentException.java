@@ -30,6 +30,8 @@ public final class AgentException extends Exception {
   boolean movable;
   /** The call has certainly left no grant. An agent keeps a grant that was cut off for a while. */
   boolean holdsNothing;
+  /** An agent has run this job of a batch before the one ahead of it had ended. */
+  boolean outOfTurn;
   /** The witnesses have certified it. */
   boolean proved;
   /** The grant whose saving has failed, if that is where it comes from. */

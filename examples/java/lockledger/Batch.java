@@ -78,6 +78,12 @@ public final class Batch {
       for (int place = 0; place < tries.size(); place++) {
         ended += batch.note(first + place, tries.get(place)) && ended == place ? 1 : 0;
       }
+      for (int place = 0; place < tries.size(); place++) {
+        if (tries.get(place).error != null && tries.get(place).error.outOfTurn) { // another try would hide it
+          batch.outcomes.set(first + place, tries.get(place));
+          throw new Stopped(batch.outcomes, first + place);
+        }
+      }
       first += ended;
       window = Math.min(2 * ended + 2, LONGEST_WINDOW);
       if (ended < tries.size() && (ended == 0 || !isBusy(tries.get(ended)))) {

@@ -94,7 +94,7 @@ public final class Grant implements AutoCloseable {
 
   /**
    * Says that the job leaves a record as it is. If that is also set or deleted, the commit fails. A job of update that
-   * writes any of its exclusive records must set, delete or keep each of them.
+   * writes or has an id must set, delete or keep each of its exclusive records.
    */
   public void keep(String name) {
     found(name);
@@ -177,7 +177,7 @@ public final class Grant implements AutoCloseable {
     }
   }
 
-  /** Has commit refuse a job that writes only some of its exclusive records, and does not keep the others. */
+  /** Has commit refuse a job that writes or has an id, and leaves out one of its exclusive records. */
   void beginJob() {
     inUpdate = true;
   }
@@ -279,12 +279,13 @@ public final class Grant implements AutoCloseable {
           throw new AgentException(Code.INVALID_ARGUMENT, "\"" + name + "\" is both kept and written");
         }
       }
+      boolean checks = inUpdate && (!writes.isEmpty() || checked.form.claims.get(0).issued() != null);
       for (Form.Claim claim : checked.form.claims) {
         Bytes name = claim.name();
-        boolean due = inUpdate && !writes.isEmpty() && claim.mode() == Form.EXCLUSIVE && claim.issued() == null;
+        boolean due = checks && claim.mode() == Form.EXCLUSIVE && claim.issued() == null;
         if (due && !writes.containsKey(name) && !kept.contains(name)) {
-          incomplete = new IllegalStateException("a job that writes must set, delete or keep each of its exclusive"
-              + " records, and this one has left out \"" + name + "\", so no record was written");
+          incomplete = new IllegalStateException("a job that writes or has an id must set, delete or keep each of its"
+              + " exclusive records, and this one has left out \"" + name + "\", so no record was written");
           throw incomplete;
         }
       }
@@ -292,7 +293,7 @@ public final class Grant implements AutoCloseable {
   }
 
   private void planRenewal() {
-    renewal = Stream.TIMER.schedule(this::renew, (hold.until - Clock.now()) / 3, MILLISECONDS);
+    renewal = Stream.TIMER.schedule(this::renew, (hold.until - Clock.now()) / 4, MILLISECONDS);
   }
 
   private void renew() {

@@ -63,6 +63,15 @@ record Judge(Network network, Stream stream, int kind, Checked checked, Bytes no
     }
   }
 
+  /** Holds the agent to the order of two jobs of a line, whose answers it has proved. */
+  void checkTurn(Checked before, Stream.Answer answer) throws AgentException {
+    if (checked.passed(before)) {
+      AgentException error = leave("it has run a job of a batch out of its turn", answer.body());
+      error.outOfTurn = true;
+      throw error;
+    }
+  }
+
   private static AgentException proved(AgentException error) {
     error.proved = true;
     return error;

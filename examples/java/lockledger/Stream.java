@@ -373,19 +373,24 @@ final class Stream {
 
   private void noteDone(Call call, Bytes body) {
     if (call.kind == Wire.ACQUIRE) {
-      long validMs = new Reader(body).number(4);
+      long validMs = believedOf(body);
       var hold = new Hold(call.number);
       hold.until = call.sent + validMs;
       // The promise includes the wait, by the agent's clock. Over a long one, the clocks drift past its margin.
       hold.stale = Clock.now() - call.sent > validMs / 3;
       holds.put(call.number, call.granted = hold);
     } else if (call.kind == Wire.RENEW) {
-      long until = call.sent + new Reader(body).number(4);
+      long until = call.sent + believedOf(body);
       call.hold.until = call.hold.stale ? until : Math.max(call.hold.until, until);
       call.hold.stale = false;
     } else if (call.hold != null) {
       forget(call.hold);
     }
+  }
+
+  /** Nine tenths of a promise count, since a time daemon can slow this clock, or speed the agent's, by a twelfth. */
+  private static long believedOf(Bytes answer) {
+    return new Reader(answer).number(4) * 9 / 10;
   }
 
   private void forget(Hold hold) {

@@ -138,9 +138,9 @@ class Agent(Calls[Grant]):
     ) -> T:
         """Runs job under the locks and commits what it has set, or nothing if it raises. Returns job's result.
 
-        The job is over when it returns. Its result must be plain data, and if it writes any of its exclusive records,
-        it must set, delete or keep each of them. Otherwise nothing is written, its `once` id is marked as failed, and
-        update raises TypeError. The timeout bounds the wait for the locks.
+        The job is over when it returns. Its result must be plain data, and if it writes or has an id, it must
+        set, delete or keep each of its exclusive records. Otherwise nothing is written, its `once` id is marked as
+        failed, and update raises TypeError. The timeout bounds the wait for the locks.
 
         After a passing failure it starts again, so job may run more than once, unless it has itself ended the
         grant. A commit that may have been saved is retried only with `once`.

@@ -3,10 +3,11 @@
 import asyncio
 import os
 from collections.abc import Awaitable, Callable
-from typing import Any, NamedTuple, TypedDict, cast
+from itertools import pairwise
+from typing import Any, NamedTuple, NoReturn, TypedDict, cast
 
 from .changes import value_of
-from .errors import AgentError, is_interruption
+from .errors import AgentError, OutOfTurn, is_interruption
 from .link import make_call
 from .requests import Change, Issued
 from .route import Route
@@ -64,7 +65,11 @@ async def send_line(route: Route, requests: list[Request], timeout: float | None
     async def send(place: int) -> Outcome:
         return await _outcome_of(make_call(route, requests[place].take_turn(line, place), timeout))
 
-    return await asyncio.gather(*map(send, range(len(requests))))
+    outcomes = await asyncio.gather(*map(send, range(len(requests))))
+    for place, (before, own) in enumerate(pairwise(requests), 1):
+        if before.proved and own.proved and (error := await own.proved.check_turn(before.proved)):
+            outcomes[place] = Outcome(None, error)
+    return outcomes
 
 
 def _has_ended(outcome: Outcome) -> bool:
@@ -89,16 +94,23 @@ async def run_batch(
             outcomes[at] = now
         return _has_ended(outcomes[at])
 
+    def stop(at: int, cause: AgentError) -> NoReturn:
+        outcomes[at] = Outcome(None, cause)
+        stopped = BatchStopped(cause.code, f"job {at + 1} of {count}: {cause.message}", cause.reason)
+        stopped.outcomes = outcomes
+        raise stopped from cause
+
     first, window = 0, _FIRST_WINDOW
     while first < count:
         tries = await in_line(range(first, min(first + window, count)))
         ended = [*(note(first + place, outcome) for place, outcome in enumerate(tries)), False].index(False)
+        for place, (_, error) in enumerate(tries):
+            if isinstance(error, OutOfTurn):  # another try would hide it
+                stop(first + place, error)
         first, window = first + ended, min(2 * ended + 2, _LONGEST_WINDOW)
         if ended == len(tries) or ended and _is_busy(tries[ended]):
             continue
         if not note(first, await _outcome_of(alone(first))) and (cause := outcomes[first].error):
-            stopped = BatchStopped(cause.code, f"job {first + 1} of {count}: {cause.message}", cause.reason)
-            stopped.outcomes = outcomes
-            raise stopped from cause
+            stop(first, cause)
         first += 1
     return outcomes

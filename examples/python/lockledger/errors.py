@@ -27,6 +27,10 @@ class AgentError(Exception):
         return f"{self.code}: {self.message}"
 
 
+class OutOfTurn(AgentError):
+    """An agent has run a job of a batch before the one ahead of it had ended."""
+
+
 def note_interruption(error: BaseException) -> None:
     """Notes that a signal handler raised error into a call, so that it is never taken for that call's outcome."""
     if isinstance(error, AgentError):

@@ -85,7 +85,7 @@ class Held:
     def keep(self, name: str) -> None:
         """Says that the job leaves a record as it is. If that is also set or deleted, the commit fails.
 
-        A job of `update` that writes any of its exclusive records must set, delete or keep each of them.
+        A job of `update` that writes or has an id must set, delete or keep each of its exclusive records.
         """
         self._read(name, dict.__getitem__)
         with self._writing:
@@ -106,9 +106,9 @@ class Held:
         if both := written.intersection(self._kept):
             raise AgentError("invalid_argument", f"{min(both)!r} is both kept and written")
         omitted = set(self._to_account_for).difference(written, self._kept)
-        if omitted and not written.isdisjoint(self._to_account_for):
+        if omitted and ("once" in self._hold.asked.fields or not written.isdisjoint(self._to_account_for)):
             self._incomplete = TypeError(
-                "a job that writes must set, delete or keep each of its exclusive records,"
+                "a job that writes or has an id must set, delete or keep each of its exclusive records,"
                 f" and this one has left out {min(omitted)!r}, so no record was written"
             )
             raise self._incomplete

@@ -24,7 +24,7 @@ from .checks.cluster import KNOWN_RULES
 from .checks.encoding import Refusal
 from .checks.form import Writes, form_of, require_room
 from .checks.trust import Behind
-from .errors import AgentError
+from .errors import AgentError, OutOfTurn
 from .exchange import Exchange
 from .fields import EXCLUSIVE, invalid
 from .hearsay import hearsay
@@ -218,6 +218,8 @@ class _Proving(Exchange):
             lie = None if request.writes and checked.spans_shards() else body
             why = "it says that the call is done, and its proof does not show that"
             raise await self._leave(stream, call, why, lie)
+        if request.turn:
+            request.proved, self._answered = self, (stream, call, body)
         if request.kind == wire.CALL_OFF and answer in (plan.DONE, plan.REFUSED, plan.CALLED_OFF):
             return {}  # whatever the agent says of earlier runs, since the worker looks for those itself
         if answer != plan.DONE:
@@ -237,6 +239,14 @@ class _Proving(Exchange):
             left = checked.left()
             reply["records"] = request.records([left[name] for _, name in request.locks])
         return reply
+
+    async def check_turn(self, before: _Proving) -> OutOfTurn | None:
+        """Holds the agent to the order of this job and the one ahead of it in its line."""
+        if not self._checked.passed(before._checked):
+            return None
+        stream, call, body = self._answered
+        error = await self._leave(stream, call, "it has run a job of a batch out of its turn", body)
+        return OutOfTurn(*error.args)
 
     async def _leave(self, stream: Stream, call: Call, why: str, lie: bytes | None) -> Exception:
         """Sends later calls to another agent, and keeps the evidence of a lie."""

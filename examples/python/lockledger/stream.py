@@ -25,6 +25,8 @@ _FRESH = 0.02
 _TICK = 0.5
 _SILENT_TICKS = 6  # ticks are counted, since time also passes while this process is too busy to listen
 _BRIEF_WAIT = 5  # for the calls that take no timeout from their callers
+# So much of each promise counts, since a time daemon can slow this clock, or speed the agent's, by a twelfth.
+_BELIEVED = 0.9
 _HELLO_NUMBER = 1
 # So many new calls may be ahead of a renewal, commit or release. A Stamp's answer shows that the agent has read them,
 # and this process the answers before it. To count calls until their own answers would count those that wait for locks.
@@ -316,9 +318,9 @@ class Stream(asyncio.Protocol):
             hold.lose()
 
     def _trust(self, hold: Hold, sent: float, answer: bytes) -> None:
-        until = sent + wire.U32.unpack_from(answer)[0] / 1000
+        until = sent + _BELIEVED * wire.U32.unpack_from(answer)[0] / 1000
         if until > hold.until:  # the late answer to an earlier Renew promises less
-            hold.until, hold.due = until, self._heard + (until - self._heard) / 3
+            hold.until, hold.due = until, self._heard + (until - self._heard) / 4
             self._sweep_by(hold.due)
 
     def _sweep_by(self, due: float) -> None:

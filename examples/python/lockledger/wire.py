@@ -41,7 +41,7 @@ Row = tuple[int, int, bytes | None]
 class Request:
     """A call, checked and encoded. It shares nothing with its caller's arguments."""
 
-    __slots__ = "method", "kind", "writes", "fields", "grant", "locks", "turn", "asked", "_bits", "_options", "_body"
+    __slots__ = "method kind writes fields grant locks turn proved asked _bits _options _body".split()
 
     def __init__(self, method: str, body: object) -> None:
         self.method, self.kind = method, _KINDS.get(method, OTHER)
@@ -52,6 +52,7 @@ class Request:
         self._bits, self._options, self._body = 0, b"", b""
         self.asked = ""  # the body of a call that goes as JSON
         self.turn = b""  # that of a job in a batch
+        self.proved: Any = None  # that job's try, once an agent on the network has proved its answer
         if self.kind == ACQUIRE:
             self.locks = [(SHARED, name) for name in fields.get("shared", ())]
             self.locks += [(EXCLUSIVE, name) for name in fields.get("exclusive", ())]

@@ -89,7 +89,7 @@ class GrantsTest(AgentTest):
             with self.assertRaisesRegex(AgentError, "^aborted"):
                 grant.commit()
         self.assertEqual(agent.get(["half"]), [None])
-        agent.update({"exclusive": ["half"], "once": "half"}, lambda grant: None)
+        agent.update({"exclusive": ["half"], "once": "half"}, lambda grant: grant.keep("half"))
 
     def test_a_renew_that_gets_no_answer_is_sent_again_and_loses_nothing(self) -> None:
         relay = self.relay(

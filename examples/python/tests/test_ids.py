@@ -45,7 +45,9 @@ class IdsTest(AgentTest):
         with contextlib.ExitStack() as sleeps, self.assert_fails("already_exists"):
             Sleeper(SOCKET).apply([{"name": "late", "add": 1}], once="late apply", retry_for=86_400)
         with contextlib.ExitStack() as sleeps, self.assert_fails("already_exists"):
-            Sleeper(SOCKET).update({"exclusive": ["late"], "once": "late update"}, lambda _: None, retry_for=86_400)
+            Sleeper(SOCKET).update(
+                {"exclusive": ["late"], "once": "late update"}, lambda grant: grant.keep("late"), retry_for=86_400
+            )
         with contextlib.ExitStack() as sleeps, self.assert_fails("already_exists"):
             Sleeper(SOCKET).apply([{"name": "late", "add": 1}], "late dated", 86_400, issued=datetime.now(timezone.utc))
 
@@ -53,7 +55,7 @@ class IdsTest(AgentTest):
         calls: list[Callable[[datetime | str], object]] = [
             lambda issued: agent.apply([{"name": "dated", "add": 1}], "dated apply", issued=issued),
             lambda issued: agent.update(
-                {"exclusive": ["dated"], "once": "dated update", "issued": issued}, Grant.commit
+                {"exclusive": ["dated"], "once": "dated update", "issued": issued}, lambda grant: grant.keep("dated")
             ),
             lambda issued: agent.call_off("dated call-off", issued=issued),
         ]
@@ -110,6 +112,7 @@ class IdsTest(AgentTest):
             agent.update({"exclusive": ["outer"]}, lambda _: agent.apply(fee, "inner paid"))
 
         def commits(grant: Grant) -> None:
+            grant.keep("outer")
             grant.commit()
             grant.mark_failed()
 

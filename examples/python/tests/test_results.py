@@ -28,7 +28,12 @@ class ResultsTest(AgentTest):
             deep = [deep]
         result: list[object] = [None, True, 1, 0.5, "a", b"b", Decimal(1), date.today(), datetime.now()]
         result += [{(1,): {frozenset()}}, deep, result]
-        self.assertIs(agent.update({"exclusive": ["plain"], "once": "plain"}, lambda _: result), result)
+
+        def job(grant: Grant) -> object:
+            grant.keep("plain")
+            return result
+
+        self.assertIs(agent.update({"exclusive": ["plain"], "once": "plain"}, job), result)
         with self.assert_fails("already_exists"):
             agent.acquire({"exclusive": ["plain"], "once": "plain"})
 
@@ -148,6 +153,7 @@ class ResultsTest(AgentTest):
             yield
 
         def job(grant: Grant) -> Iterator[None]:
+            grant.keep("too late")
             grant.commit()
             return late(grant)
 

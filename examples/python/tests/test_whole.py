@@ -1,4 +1,4 @@
-"""A job that writes must set, delete or keep each of its exclusive records."""
+"""A job that writes or has an id must set, delete or keep each of its exclusive records."""
 
 import contextlib
 from collections.abc import Callable
@@ -48,7 +48,7 @@ class WholeTest(AgentTest):
                 agent.update({"exclusive": names}, job)
         self.assertEqual(agent.get(names), ["100", None])
 
-    def test_a_job_is_saved_if_it_accounts_for_each_record_or_writes_none(self) -> None:
+    def test_a_job_is_saved_if_it_accounts_for_each_record_or_has_no_write_and_no_id(self) -> None:
         def job(grant: Grant) -> None:
             grant.set("whole/set", "1")
             grant.delete("whole/deleted")
@@ -56,7 +56,8 @@ class WholeTest(AgentTest):
 
         names = ["whole/set", "whole/deleted", "whole/kept"]
         agent.apply([{"name": name, "text": "old"} for name in names])
-        agent.update({"exclusive": names, "once": "declines"}, lambda _: None)
+        agent.update({"exclusive": names}, lambda _: None)
+        agent.update({"exclusive": names, "once": "declines"}, lambda grant: list(map(grant.keep, names)))
         agent.update({"exclusive": names, "shared": ["whole/read"], "once": "whole"}, job)
         self.assertEqual(agent.get(names), ["1", None, "old"])
         agent.apply([{"name": "whole/kept", "text": "not written since", "if_version": 1}])
@@ -89,4 +90,4 @@ class WholeTest(AgentTest):
         for kept in "wrong/a", "wrong/not held":
             with self.subTest(kept), self.assert_fails("invalid_argument"):
                 agent.update(locks, job)
-        self.assertIsNone(agent.update(locks, lambda grant: grant.text("wrong/a")))
+        self.assertIsNone(agent.update(locks, lambda grant: grant.keep("wrong/a")))

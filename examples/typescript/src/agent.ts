@@ -16,6 +16,7 @@ import {
 } from "./changes.js";
 import { Instant } from "./clock.js";
 import { AgentError, isAboutAnotherID } from "./errors.js";
+import type { Bytes } from "./fields.js";
 import { beginJob, endJob, Grant, isIncomplete } from "./grant.js";
 import { requireValidJob } from "./limits.js";
 import { type Granted, Link, within } from "./link.js";
@@ -233,10 +234,19 @@ export class Agent {
     for (const job of jobs) {
       requireValidJob(this.#request("Apply", bodyOf(job)).fields);
     }
+    let last: { request: Request; reply: Promise<unknown> } | undefined; // the latest job of the line
+    const inTurn = async (job: BatchJob, line: Bytes, place: number) => {
+      const [before, request] = [place > 0 ? last : undefined, this.#request("Apply", bodyOf(job))];
+      const reply = this.#link.call(request.takeTurn(line, place), signal);
+      last = { request, reply };
+      await Promise.allSettled([before?.reply, reply]);
+      if (before?.request.proved) {
+        await request.proved?.checkTurn(before.request.proved);
+      }
+      return await reply;
+    };
     return await runBatch(jobs, async (job, turn) => {
-      const reply = turn
-        ? this.#link.call(this.#request("Apply", bodyOf(job)).takeTurn(...turn), signal)
-        : this.#repeat("Apply", bodyOf(job), retryForMs, signal);
+      const reply = turn ? inTurn(job, ...turn) : this.#repeat("Apply", bodyOf(job), retryForMs, signal);
       return valuesIn((await reply) as Calls["Apply"][1]);
     });
   }
@@ -258,8 +268,8 @@ export class Agent {
    * Runs job under the locks and commits what it has set, or nothing if it throws. Returns job's result.
    *
    * The job is over when it returns, or when the promise that it returns has settled. Its result must be plain
-   * data, and if it writes any of its exclusive records, it must set, delete or keep each of them. Otherwise nothing is
-   * written, its `once` id is marked as failed, and update throws a TypeError. The signal ends the wait for the locks.
+   * data, and if it writes or has an id, it must set, delete or keep each of its exclusive records. Otherwise nothing
+   * is written, its `once` id is marked as failed, and update throws a TypeError. The signal ends the wait for the locks.
    *
    * After a passing failure it starts again, so job may run more than once, unless it has itself ended the grant.
    * A commit that may have been saved is retried only with `once`.

@@ -1,7 +1,7 @@
 // Runs jobs in order. Many are sent at once, and the cluster answers "busy" to each whose turn has not come.
 
 import { randomBytes } from "node:crypto";
-import { AgentError } from "./errors.js";
+import { AgentError, OutOfTurn } from "./errors.js";
 import type { Bytes } from "./fields.js";
 import type { Change, JobID } from "./requests.js";
 
@@ -61,6 +61,12 @@ export async function runBatch(
     const line = `\x01${randomBytes(7).toString("latin1")}`;
     const tries = await Promise.all(jobs.slice(first, first + window).map((job, place) => run(job, [line, place])));
     const stop = tries.map((outcome, place) => note(first + place, outcome)).findIndex((noted) => !hasEnded(noted));
+    for (const [place, { error }] of tries.entries()) {
+      if (error instanceof OutOfTurn) {
+        outcomes[first + place] = { error };
+        throw new BatchStopped(outcomes, first + place, error); // another try would hide it
+      }
+    }
     const ended = stop < 0 ? tries.length : stop;
     [first, window] = [first + ended, Math.min(2 * ended + 2, longestWindow)];
     if (stop === 0 || (stop > 0 && tries[stop]?.error?.reason !== "busy")) {

@@ -32,6 +32,7 @@ export interface Checked {
   check(then: unknown, proof: Buffer): number;
   writesOf(method: string, given: Step[]): unknown;
   checkCommit(then: unknown, proof: Buffer, nonce: Buffer, writes: unknown): number;
+  passed(before: Checked): boolean;
   left(): Map<string, Found>;
   proofFile(): Buffer;
 }

@@ -21,6 +21,9 @@ export class AgentError extends Error {
   }
 }
 
+/** An agent has run a job of a batch before the one ahead of it had ended. */
+export class OutOfTurn extends AgentError {}
+
 const grantOf = new WeakMap<AgentError, object>();
 
 /** Notes that error came from saving a grant, and so is about that grant's id. */

@@ -90,7 +90,7 @@ export class Grant {
 
   /**
    * Says that the job leaves a record as it is. If that is also set or deleted, the commit fails.
-   * A job of `update` that writes any of its exclusive records must set, delete or keep each of them.
+   * A job of `update` that writes or has an id must set, delete or keep each of its exclusive records.
    */
   keep(name: string): void {
     this.#read(rowOf, name);
@@ -115,16 +115,17 @@ export class Grant {
       throw new AgentError("invalid_argument", `${JSON.stringify(both)} is both kept and written`);
     }
     const omitted = this.#toAccountFor.find((name) => !written.has(name) && !this.#kept.has(name));
-    if (omitted !== undefined && this.#toAccountFor.some((name) => written.has(name))) {
+    const hasID = this.#hold.asked.fields.once !== undefined;
+    if (omitted !== undefined && (hasID || this.#toAccountFor.some((name) => written.has(name)))) {
       this.#incomplete = new TypeError(
-        "a job that writes must set, delete or keep each of its exclusive records," +
+        "a job that writes or has an id must set, delete or keep each of its exclusive records," +
           ` and this one has left out ${JSON.stringify(omitted)}, so no record was written`,
       );
       throw this.#incomplete;
     }
   }
 
-  /** Has commit refuse a job that writes only some of these records, and does not keep the others. */
+  /** Has commit refuse a job that writes or has an id, and leaves out one of these records. */
   [beginJob](exclusive: string[]): void {
     this.#toAccountFor = exclusive;
   }

@@ -11,7 +11,6 @@ export class Loss {
   private told?: AbortController;
   private renewing?: AbortController;
   private promised = 0;
-  private stopAt = 0;
   private renewal?: NodeJS.Timeout;
   private expiry?: NodeJS.Timeout;
 
@@ -38,7 +37,7 @@ export class Loss {
         this.told.abort();
       }
     }
-    if (!this.known && now() >= this.stopAt) {
+    if (!this.known && now() >= this.promised) {
       this.lose(); // a busy event loop has not yet run the timer
     }
     return this.told.signal;
@@ -46,7 +45,7 @@ export class Loss {
 
   /** Whether the grant is lost, by a cheap clock that is too coarse to promise anything. */
   get isOver(): boolean {
-    return this.known || recently() >= this.stopAt;
+    return this.known || recently() >= this.promised;
   }
 
   lose(): void {
@@ -60,11 +59,9 @@ export class Loss {
   private trust(): void {
     if (!this.known && this.hold.until > this.promised) {
       this.promised = this.hold.until;
-      const left = this.promised - recently();
-      this.stopAt = this.promised - left / 10;
       clearTimeout(this.expiry);
       this.expiry = undefined;
-      this.renewIn(left / 3);
+      this.renewIn((this.promised - recently()) / 4);
     }
   }
 
@@ -76,7 +73,7 @@ export class Loss {
   private renew(): void {
     const at = recently();
     // The timer covers an agent that hangs. Most grants end before they need one.
-    this.expiry ??= setTimeout(() => this.lose(), Math.max(1, this.stopAt - at));
+    this.expiry ??= setTimeout(() => this.lose(), Math.max(1, this.promised - at));
     // Another follows unless this one succeeds. It is left to run, since it may only be slow.
     this.renewIn((this.promised - at) / 2);
     this.renewing ??= new AbortController();

@@ -6,13 +6,13 @@ import { resolve } from "node:path";
 import { connect, type TLSSocket } from "node:tls";
 import { Certificate } from "./certificate.js";
 import { type Checked, isRefusal, openProfile, type Profile, type Step } from "./checks.js";
-import { AgentError, proved } from "./errors.js";
+import { AgentError, OutOfTurn, proved } from "./errors.js";
 import { type Bytes, type Step as Given, invalid } from "./fields.js";
 import { hearsay } from "./hearsay.js";
 import { checkJob, checkStatement } from "./past.js";
 import { type Exchange, type Route, withoutProof } from "./route.js";
 import { type Call, Elsewhere, type Hold, type Stream } from "./stream.js";
-import { type Found, failure, handOver, kinds, type Request } from "./wire.js";
+import { type Found, failure, handOver, kinds, type Proved, type Request } from "./wire.js";
 
 /** Agents on the network, each as HOST:PORT, and the directory of the worker's profile. */
 export interface Agents {
@@ -190,10 +190,11 @@ function newNonce(): Buffer {
 }
 
 /** One try of a call, whose outcome only its proof decides. */
-class Proving implements Exchange {
+class Proving implements Exchange, Proved {
   readonly #nonce = newNonce();
   readonly nonce = this.#nonce.toString("latin1");
   served = false;
+  #answered: [Stream, Buffer] | undefined;
   readonly #checked: Checked;
   readonly #check: (proof: Buffer) => number;
 
@@ -255,6 +256,9 @@ class Proving implements Exchange {
       const lie = request.writes && checked.spansShards ? undefined : body; // a shard that is down gives no proof
       throw await this.#leave(stream, call, "it says that the call is done, and its proof does not show that", lie);
     }
+    if (request.turn) {
+      [request.proved, this.#answered] = [this, [stream, body]];
+    }
     if (request.kind === kinds.CallOff && [done, refused, calledOff].includes(answer)) {
       return {}; // whatever the agent says of earlier runs, since the worker looks for those itself
     }
@@ -279,15 +283,27 @@ class Proving implements Exchange {
     return request.fields.proof ? { records, proof: checked.proofFile().toString("base64") } : { records };
   }
 
-  /** Sends later calls to another agent, and keeps the evidence of a lie. */
+  async checkTurn(before: this): Promise<void> {
+    if (this.#answered && this.#checked.passed(before.#checked)) {
+      const [stream, body] = this.#answered;
+      throw new OutOfTurn("unknown", await this.#accuse(stream, "it has run a job of a batch out of its turn", body));
+    }
+  }
+
   async #leave(stream: Stream, call: Call, what: string, lie: Buffer | undefined): Promise<AgentError | Elsewhere> {
+    const why = await this.#accuse(stream, what, lie);
+    return call.request.writes ? new AgentError("unknown", why) : new Elsewhere(new AgentError("unavailable", why));
+  }
+
+  /** Sends later calls to another agent, and keeps the evidence of a lie. Returns what to tell the caller. */
+  async #accuse(stream: Stream, what: string, lie: Buffer | undefined): Promise<string> {
     [stream.retired, stream.shunned] = [true, lie !== undefined];
     let why = `the agent at ${stream.address} has given no true answer: ${what}`;
     if (lie && stream.peer) {
       why += `; ${await this.network.profile.report(stream.peer, this.#checked, this.#nonce, lie)}`;
       process.emitWarning(`lockledger: ${why}`);
     }
-    return call.request.writes ? new AgentError("unknown", why) : new Elsewhere(new AgentError("unavailable", why));
+    return why;
   }
 }
 

@@ -16,6 +16,8 @@ import { failure, hello, kinds, message, Request, u16 } from "./wire.js";
 const freshMs = 20;
 /** Ticks are counted, since time also passes while this process is too busy to listen. */
 const [tickMs, silentTicks, briefTicks] = [500, 6, 10];
+/** So much of each promise counts, since a time daemon can slow this clock, or speed the agent's, by a twelfth. */
+const believed = 0.9;
 const [headSize, maxAnswer, helloNumber] = [9, 2 ** 31, 1];
 /**
  * So many new calls may be ahead of a renewal, commit or release. A Stamp's answer shows that the agent has read them,
@@ -332,7 +334,7 @@ export class Stream {
     }
     this.#quietTicks = 0;
     if (request.kind === kinds.Acquire && !failed) {
-      const validMs = body.readUInt32BE();
+      const validMs = believed * body.readUInt32BE();
       call.hold = {
         stream: this,
         number,
@@ -349,7 +351,8 @@ export class Stream {
       this.holdsByName.set(call.hold.name, call.hold);
     } else if (hold && request.kind === kinds.Renew) {
       if (!failed) {
-        [hold.until, hold.stale] = [Math.max(hold.stale ? 0 : hold.until, call.sent + body.readUInt32BE()), false];
+        hold.until = Math.max(hold.stale ? 0 : hold.until, call.sent + believed * body.readUInt32BE());
+        hold.stale = false;
       }
     } else if (hold && !(failed && ["invalid_argument", "resource_exhausted"].includes(failure(body).error.code))) {
       this.#forget(hold, false);

@@ -34,6 +34,12 @@ export interface Found {
   value: Buffer | undefined;
 }
 
+/** A job of a batch whose answer has a proof. */
+export interface Proved {
+  /** Holds the agent to the order of this job and the one ahead of it in its line, or throws OutOfTurn. */
+  checkTurn(before: this): Promise<void>;
+}
+
 /** A call, checked and encoded. It shares nothing with its caller's arguments. */
 export class Request {
   readonly kind: number;
@@ -44,6 +50,8 @@ export class Request {
   readonly locks: { mode: number; name: Bytes }[] = [];
   /** That of a job in a batch. */
   turn: { place: number; encoded: Bytes } | undefined;
+  /** That job's try, once an agent on the network has proved its answer. */
+  proved: Proved | undefined;
   /** A copy of the body of a call that goes as JSON. */
   readonly asked: unknown;
   #bits = 0;

@@ -27,6 +27,16 @@ const AgentsVariable = "LOCKLEDGER_AGENTS"
 // Agents returns the addresses in the environment, unchecked.
 func Agents() []string { return SplitGateways(os.Getenv(AgentsVariable)) }
 
+// Distinct returns each address once, in the order given.
+func Distinct(addresses []string) (distinct []string) {
+	for _, address := range addresses {
+		if !slices.Contains(distinct, address) {
+			distinct = append(distinct, address)
+		}
+	}
+	return distinct
+}
+
 // CheckAgents is CheckGateways for agents.
 func CheckAgents(addresses []string) error { return checkAddresses(addresses, "agent", "a1:7430") }
 

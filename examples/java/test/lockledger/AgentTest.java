@@ -21,6 +21,8 @@ import static lockledger.Rig.through;
 
 import java.io.IOException;
 import java.lang.reflect.Method;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -34,6 +36,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import lockledger.checks.Bytes;
 
@@ -331,6 +334,48 @@ final class AgentTest {
     agent.acquire(Locks.exclusive("closed").noWait()).close();
     expect("lost", true, grant.isLost());
     expectFailure(CANCELED, "", () -> brief.read("closed"));
+  }
+
+  void testClosingTellsAHolderFirstAndSendsAnEndingThatWaits() throws Exception {
+    var stamped = new CompletableFuture<Void>();
+    var released = new CompletableFuture<Boolean>();
+    var held = new CompletableFuture<Grant>();
+    Agent closing = through(profile, liar((asked, m) -> {
+      if (m.at(0) == Wire.RELEASE) {
+        released.complete(held.join().isLost());
+      }
+      if (asked == Wire.STAMP && m.at(0) == Wire.DONE && held.isDone()) {
+        stamped.complete(null);
+        released.join();
+      }
+      return m;
+    }));
+    Locks letter = Locks.exclusive().once(once("sent while closing"));
+    held.complete(closing.acquire(letter));
+    Thread.sleep(100); // so that the stream is quiet, and a write waits for a Stamp
+    var marking = new FutureTask<>(() -> {
+      held.join().markDone();
+      return null;
+    });
+    new Thread(marking).start();
+    stamped.get(60, SECONDS);
+    closing.close();
+    expect("told before the release", true, released.get(60, SECONDS));
+    expectFailure(ALREADY_EXISTS, "", () -> agent.acquire(letter));
+  }
+
+  void testAHandshakeThatNeverEndsIsLeft() throws Exception {
+    try (var slow = new ServerSocket(0, 9, InetAddress.getLoopbackAddress())) {
+      Apart.daemon(new FutureTask<>(() -> {
+        var out = slow.accept().getOutputStream();
+        for (out.write(new byte[] {22, 3, 3, 60, 0}); ; Thread.sleep(200)) {
+          out.write(0);
+        }
+      })).start();
+      Agent worker = through(profile, "127.0.0.1:" + slow.getLocalPort(), honest);
+      expectFailure(UNAVAILABLE, "", () -> worker.withTimeout(Duration.ofMillis(500)).read("dialled"));
+      expect("moved", null, worker.read("dialled").get("dialled").text());
+    }
   }
 
   void testAReleasePassesNewCalls() throws Exception {

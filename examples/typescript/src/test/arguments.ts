@@ -29,6 +29,6 @@ test("an id or a condition counts if it is inherited, as a class's getter is", l
   await assert.rejects(agent.apply([debit]), { reason: "condition" });
 
   const locks = Object.assign(inherited({ ...id, once: "inherited too" }), { exclusive: ["heir"] });
-  await agent.update(locks, () => {});
+  await agent.update(locks, (grant) => grant.keep("heir"));
   await assert.rejects(agent.acquire(locks), { code: "already_exists" });
 });

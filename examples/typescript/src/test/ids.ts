@@ -40,7 +40,7 @@ test("a retry learns the outcome however late it comes", limit, async () => {
   const [day, done] = [86_400_000, { code: "already_exists" }];
   await assert.rejects(sleeper.apply([{ name: "late", add: 1n }], "late apply", day), done);
   await assert.rejects(
-    sleeper.update({ exclusive: ["late"], once: "late update" }, () => {}, day),
+    sleeper.update({ exclusive: ["late"], once: "late update" }, (grant) => grant.keep("late"), day),
     done,
   );
   const dated = sleeper.apply([{ name: "late", add: 1n }], { once: "late dated", issued: new Date() }, day);
@@ -49,7 +49,8 @@ test("a retry learns the outcome however late it comes", limit, async () => {
 
 test("a date reaches the cluster from every call", limit, async () => {
   const apply = (issued: Issued) => agent.apply([{ name: "dated", add: 1n }], { once: "dated apply", issued });
-  const update = (issued: Issued) => agent.update({ exclusive: ["dated"], once: "dated update", issued }, () => {});
+  const update = (issued: Issued) =>
+    agent.update({ exclusive: ["dated"], once: "dated update", issued }, (grant) => grant.keep("dated"));
   const callOff = (issued: Issued) => agent.callOff({ once: "dated call-off", issued });
   const now = new Date();
   for (const call of [apply, update, callOff]) {
@@ -99,6 +100,7 @@ test("another id's answer inside a job is not taken for the job's own", limit, a
   const withoutID = agent.update({ exclusive: ["outer"] }, () => agent.apply(fee, "inner paid"));
   await assert.rejects(withoutID, { code: "already_exists" });
   const commits = async (grant: Grant) => {
+    grant.keep("outer");
     await grant.commit();
     await grant.markFailed();
   };

@@ -21,7 +21,11 @@ test("plain data is returned as it is", limit, async () => {
   }
   const result: unknown[] = [undefined, null, true, 0.5, 1n, "a", Buffer.of(1), new Date(), Object.create(null), deep];
   result.push({ result }, new Map([[[1], new Set([2])]]));
-  assert.ok((await agent.update({ exclusive: ["plain"], once: "plain" }, async () => result)) === result);
+  const job = async (grant: Grant) => {
+    grant.keep("plain");
+    return result;
+  };
+  assert.ok((await agent.update({ exclusive: ["plain"], once: "plain" }, job)) === result);
   await assert.rejects(agent.acquire({ exclusive: ["plain"], once: "plain" }), { code: "already_exists" });
 });
 
@@ -103,7 +107,11 @@ test("a job that has committed is not refused, and its late write throws", limit
     yield grant.set("too late", "1");
   }
   const locks = { exclusive: ["too late"], once: "too late" };
-  const rest = await agent.update(locks, (grant) => grant.commit().then(() => late(grant)));
+  const rest = await agent.update(locks, async (grant) => {
+    grant.keep("too late");
+    await grant.commit();
+    return late(grant);
+  });
   assert.throws(() => rest.next(), /after the grant has ended/);
 });
 

@@ -34,10 +34,11 @@ test("half a job is not saved, and its id is marked as failed", limit, async () 
   assert.deepEqual(await agent.get(exclusive), ["100", undefined]);
 });
 
-test("a job is saved if it accounts for each record, or writes none", limit, async () => {
+test("a job is saved if it accounts for each record, or has no write and no id", limit, async () => {
   const exclusive = ["whole/set", "whole/deleted", "whole/kept"];
   await agent.apply(exclusive.map((name) => ({ name, text: "old" })));
-  await agent.update({ exclusive, once: "declines" }, () => {});
+  await agent.update({ exclusive }, () => {});
+  await agent.update({ exclusive, once: "declines" }, (grant) => exclusive.map((name) => grant.keep(name)));
   await agent.update({ exclusive, shared: ["whole/read"], once: "whole" }, (grant) => {
     grant.set("whole/set", "1");
     grant.delete("whole/deleted");
@@ -76,5 +77,33 @@ test("a wrong keep saves nothing, and spends no id", limit, async () => {
     };
     await assert.rejects(agent.update(locks, job), { code: "invalid_argument" }, kept);
   }
-  assert.equal(await agent.update(locks, (grant) => grant.text("wrong/a")), undefined);
+  assert.equal(await agent.update(locks, (grant) => grant.keep("wrong/a")), undefined);
+});
+
+test("a batch refuses whole just what the agent refuses of one job", limit, async () => {
+  const add = (name: string, more = {}) => ({ name, add: 1n, ...more });
+  const put = (name: string, size: number) => ({ name, text: "v".repeat(size) });
+  const many = <T>(count: number, one: (name: string) => T) => Array.from({ length: count }, (_, n) => one(`b/${n}`));
+  const huge = { add: 2n ** 63n - 1n };
+  const changes = [
+    ...[[], [add("")], [add("\0a")], [add("n".repeat(256))], [add("n".repeat(257))], [add("b/a"), put("b/a", 0)]],
+    ...[[{ ...put("b/p", 0), atLeast: 0n }], [put("b/p", 65_536)], [put("b/p", 65_537)], [add("b/a"), add("b/a")]],
+    ...[0n, 1n].map((ifVersion) => [add("b/v", { ifVersion: 0n }), add("b/v"), add("b/v", { ifVersion })]),
+    [add("b/h", huge), add("b/h", huge), add("b/h", huge)],
+    ...[many(16, (name) => put(name, 65_536)), many(16_384, add), many(6000, (name) => add(name.padEnd(250)))],
+  ];
+  const ids = [{ once: "" }, { once: "i".repeat(255) }, { once: "i".repeat(256) }, { issued: new Date(9e11) }];
+  const jobs = [...changes.map((list) => ({ changes: list })), ...ids.map((id) => ({ changes: [add("b/a")], ...id }))];
+  const codeOf = (call: Promise<unknown>) =>
+    call.then(
+      () => "ok",
+      (error) => error.code,
+    );
+  for (const [n, given] of jobs.entries()) {
+    const [name, job] = [`before/${n}`, { once: `batched ${n}`, ...given }];
+    const inBatch = await codeOf(agent.batch([{ once: name, changes: [add(name)] }, job]));
+    const alone = await codeOf(agent.call("Apply", { ...job, text: true }));
+    const [first] = await agent.get([name]);
+    assert.deepEqual([n, inBatch, first], alone === "already_exists" ? [n, "ok", "1"] : [n, alone, undefined]);
+  }
 });

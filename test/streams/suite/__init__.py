@@ -1,0 +1,1 @@
+"""The cases, and the agent and workers that they run on."""
