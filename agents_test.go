@@ -42,6 +42,7 @@ func TestThroughAgents(t *testing.T) {
 		"jobs": TestJobs, "endings": TestEachEndingOfAJobIsToldApart, "several ids": TestACallIsDoneOnlyIfAllItsIDsAre,
 		"marks": TestMarkingNeedsAnIDAndLosesNoWrite, "kinds of job": TestAnIDIsDoneOnlyForItsOwnKindOfJob,
 		"a late Apply": TestAnApplyWaitsForItsOtherIDsOnlyUntilItsLimit, "earlier runs": TestACallOffReadsTheMarksOfEarlierRuns,
+		"a grown job":  TestTheRepeatOfAJobWhoseRecordsHaveGrownIsToldThatItIsDone,
 		"observed ids": TestAnObservedCallMayHaveAUsedAndAnUnusedID,
 	} {
 		t.Run(name, test)

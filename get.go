@@ -1,6 +1,7 @@
 package lockledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -92,6 +93,9 @@ func (g *Grant) awaitJob(ctx context.Context) error {
 		g.withdraw(err)
 	}
 	g.committed = g.err == nil
+	if g.mayOutgrowItsID() && errors.Is(g.err, ErrTooLarge) {
+		return cmp.Or(g.lookAtIDs(ctx), g.failure())
+	}
 	return g.failure()
 }
 

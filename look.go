@@ -1,6 +1,7 @@
 package lockledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -27,19 +28,29 @@ func (g *Grant) takeOnce(ctx context.Context) error {
 }
 
 // lookAgain proves to an agent's caller that an id is used, after a post has been told so. A post's own echo does not show the job's memo.
-func (g *Grant) lookAgain(ctx context.Context) {
+func (g *Grant) lookAgain(ctx context.Context) { _ = g.lookAtIDs(ctx) } // its caller has the answer
+
+// lookAtIDs returns how the job of any used id has ended, or nil if all are unused.
+func (g *Grant) lookAtIDs(ctx context.Context) (err error) {
 	looks := g.sendLooks(ctx)
 	defer looks.stop()
 	for looks.unanswered() {
 		select {
 		case <-ctx.Done():
-			return
+			return ended(ctx)
 		case l := <-looks.answers:
 			if looks.open[l.claim] = nil; endingOf(l.err) != nil {
-				return
+				return l.err
 			}
+			err = cmp.Or(err, l.err)
 		}
 	}
+	return err
+}
+
+// mayOutgrowItsID reports whether a shard may refuse a repeat as too large, because its records have grown. It does that before it looks at the ids.
+func (g *Grant) mayOutgrowItsID() bool {
+	return g.request.IDs != nil && len(g.claims()) > wire.MaxGetBytes/wire.MaxValue
 }
 
 func (g *Grant) sendLooks(ctx context.Context) *looks {
@@ -124,9 +135,9 @@ func (g *Grant) dismiss(answer error) {
 	}
 }
 
-// until waits for an event, for ctx to end, or for a look that shows that the job is not to run. A Try is busy, or a shard frozen, only if none does.
+// until waits for an event, for ctx to end, or for a look that shows that the job is not to run. A Try is busy, a shard frozen or a request too large only if none does.
 func (ls *looks) until(ctx context.Context, event <-chan struct{}) (heard bool, _ error) {
-	for !heard || ls.unanswered() && (ls.grant.busy() || ls.grant.frozen()) {
+	for !heard || ls.unanswered() && (ls.grant.busy() || ls.grant.frozen() || ls.grant.tooLarge()) {
 		select {
 		case <-event:
 			heard, event = true, nil
@@ -140,7 +151,7 @@ func (ls *looks) until(ctx context.Context, event <-chan struct{}) (heard bool, 
 			ls.refused = ls.refused || errors.Is(l.err, session.ErrOverloaded)
 		}
 	}
-	if ls.refused && ls.grant.busy() {
+	if ls.refused && (ls.grant.busy() || ls.grant.tooLarge()) {
 		return true, session.ErrOverloaded
 	}
 	return true, nil
@@ -155,3 +166,6 @@ func (g *Grant) busy() bool {
 func (g *Grant) frozen() bool {
 	return g.client.spans(g.claims()) && !g.granted && errors.Is(g.err, ErrFrozen)
 }
+
+// tooLarge reports whether that event is a refusal for the size of the records' values.
+func (g *Grant) tooLarge() bool { return !g.granted && errors.Is(g.err, ErrTooLarge) }

@@ -465,6 +465,78 @@ func TestAJobThatHasActedElsewhereIsRecordedThoughItsContextHasEnded(t *testing.
 	}
 }
 
+// endingContext ends just after it has first been asked.
+type endingContext struct {
+	context.Context //nolint:containedctx // it is one
+	cancel          context.CancelFunc
+}
+
+func (c endingContext) Err() error {
+	defer c.cancel()
+	return c.Context.Err()
+}
+
+func TestAContextThatEndsAsAMarkBeginsDoesNotFreeTheID(t *testing.T) {
+	t.Parallel()
+	b, id := newBank(t, local.Options{Witnesses: 3, Coordinators: 1}), lockledger.Once("letter")
+	ctx, cancel := context.WithCancel(b.ctx)
+	if err := b.hold(id).MarkDone(endingContext{ctx, cancel}); !errors.Is(err, lockledger.ErrUnknownOutcome) {
+		b.check(err)
+	}
+	attempt{bank: b}.is("the repeat", errOf(b.Acquire(b.ctx, id)), lockledger.ErrAlreadyCommitted)
+}
+
+func TestTheCommitOfAJobThatHasActedElsewhereOutlastsALongOutage(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Shards: 2})
+	receipt := b.on(1, "receipt")
+	jobs := [][]lockledger.Lock{{b.idOn(0, "marked")}, {b.idOn(0, "patient")}, {b.idOn(0, "reserving"), lockledger.Exclusive(receipt)}}
+	marked, patient, reserving := b.hold(jobs[0]...), b.hold(jobs[1]...), b.hold(jobs[2]...)
+	reserving.Set(receipt, make([]byte, 2000))
+	b.cluster.Coordinators[0].Pause()
+	time.Sleep(7 * time.Second) // after a lease of silence the sessions keep commits unsent
+	brief, cancel := context.WithTimeout(b.ctx, 100*time.Millisecond)
+	defer cancel()
+	for _, err := range []error{marked.MarkDone(brief), reserving.Commit(brief), patient.MarkDone(t.Context())} {
+		attempt{bank: b}.is("a commit in the outage", err, lockledger.ErrUnknownOutcome)
+	}
+	time.Sleep(2 * time.Second)
+	b.cluster.Coordinators[0].Resume()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	for _, job := range jobs {
+		attempt{bank: b}.is("the repeat", errOf(b.Acquire(ctx, job...)), lockledger.ErrAlreadyCommitted)
+	}
+}
+
+func TestTheRepeatOfAJobWhoseRecordsHaveGrownIsToldThatItIsDone(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1})
+	applied, held := []lockledger.Step{lockledger.Once("applied")}, []lockledger.Lock{lockledger.Once("held")}
+	for i := range 600 {
+		applied, held = append(applied, lockledger.Put(fmt.Sprint(i), nil)), append(held, lockledger.Exclusive(fmt.Sprint(i)))
+	}
+	b.apply(nil, applied...)
+	b.check(b.hold(held...).MarkDone(b.ctx))
+	for first := 0; first < 600; first += 15 {
+		var grow []lockledger.Step
+		for i := range 15 {
+			grow = append(grow, lockledger.Put(fmt.Sprint(first+i), make([]byte, 60_000)))
+		}
+		b.apply(nil, grow...)
+	}
+	b.apply(lockledger.ErrAlreadyCommitted, applied...)
+	attempt{bank: b}.is("the repeat", errOf(b.Acquire(b.ctx, held...)), lockledger.ErrAlreadyCommitted)
+	outcomes, err := b.Batch(b.ctx, [][]lockledger.Step{applied, {lockledger.Once("next"), lockledger.Add("bank", 1)}})
+	if err != nil || !errors.Is(outcomes[0].Err, lockledger.ErrAlreadyCommitted) || outcomes[1].Err != nil {
+		t.Errorf("a batch that begins with it gives %v: %v", outcomes, err)
+	}
+	applied[0] = lockledger.Once("new")
+	b.apply(lockledger.ErrTooLarge, applied...)
+}
+
 func TestCloseLetsTheCommitOfAnIDReserveRoomInAnotherShard(t *testing.T) {
 	t.Parallel()
 	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Shards: 2})
