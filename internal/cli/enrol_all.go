@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"path/filepath"
 	"slices"
 
@@ -15,22 +16,19 @@ import (
 
 // This file enrols every client again, from the owner's notes.
 
-// clusters lists those whose clients count: the present one, and then the one that it has replaced.
+// clusters lists those whose clients count: the present one, and then those that it has replaced.
 func (c *enrolCommand) clusters(f *cluster.File) ([]*cluster.File, error) {
 	lineage, err := ownerdir.LoadLineage(c.Owner)
 	if err != nil {
 		return nil, err
 	}
-	all := []*cluster.File{f}
-	for _, old := range lineage.Hosted {
-		if old.Incarnation < f.Incarnation && (len(all) == 1 || old.Incarnation > all[1].Incarnation) {
-			all = []*cluster.File{f, old}
-		}
-	}
-	if len(all) == 1 && f.Incarnation > 0 {
+	replaced, err := lineage.Replaced(f)
+	if err != nil {
+		return nil, err
+	} else if len(replaced) == 0 && f.Incarnation > 0 {
 		return nil, fmt.Errorf("%s lacks the cluster that this one has replaced, so it cannot tell which clients that had; enrol each by its key", c.Owner)
 	}
-	return all, nil
+	return append([]*cluster.File{f}, replaced...), nil
 }
 
 // enrolAll can be run again with the same --out if it is interrupted.
@@ -58,11 +56,32 @@ func (c *enrolCommand) enrolAll(ctx context.Context, f *cluster.File, owner sig.
 			}
 		}
 	}
-	if len(seen) == 0 {
+	if err := c.nameOthers(f, seen); err != nil {
+		return err
+	} else if len(seen) == 0 {
 		return fmt.Errorf("%s has no notes of any client; enrol each by its key", c.Owner)
 	}
 	fmt.Fprintf(stdout, "Enrolled %d clients again, of which %d had had no certificate since the last restore. `lockledger clients` lists them.\n"+
 		"Copy the files in %s beside each key. `lockledger keygen --dir DIR` prints a profile's key.\n", enrolled, brought, filepath.Join(c.Out, "KEY"))
+	return nil
+}
+
+// nameOthers lists the keys that only other clusters have enrolled, such as a rehearsal or one from before the backup.
+func (c *enrolCommand) nameOthers(f *cluster.File, seen map[sig.PublicKey]bool) error {
+	named := maps.Clone(seen)
+	for other := (cluster.File{Incarnation: f.Incarnation}); other.Incarnation > 0; {
+		other.Incarnation--
+		keys, err := ownerdir.Enrolled(c.Owner, &other)
+		if err != nil {
+			return err
+		}
+		for _, key := range keys {
+			if !named[key] && !ownerdir.HasOrder(c.Owner, key) {
+				named[key] = true
+				fmt.Fprintf(stdout, "Left out the key %v, which only an older or a local cluster has enrolled.\n", key)
+			}
+		}
+	}
 	return nil
 }
 

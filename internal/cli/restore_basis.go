@@ -13,6 +13,7 @@ import (
 	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/tools/backup"
+	"github.com/lockledger/lockledger/internal/tools/local"
 	"github.com/lockledger/lockledger/internal/tools/ownerdir"
 )
 
@@ -137,11 +138,21 @@ func (c *restoreCommand) checkMove(b *backup.Backup, known *basis) error {
 	}
 	unnoted, err := known.PerhapsMovedTo(known.backedUp, b.FreezeNumber, c.highest(known))
 	if unnoted == 0 {
-		return err
+		return cmp.Or(err, c.checkLaterLocals(b, known))
 	}
 	return fmt.Errorf("%s is of incarnation %d, and %s has no note of whether incarnation %d has taken its place, or was only a rehearsal. "+
 		"If clients have used a later cluster than the backup's, seal the last one, and take a new backup. If those were only rehearsals, leave out --move: the backup is sealed",
 		c.File, known.backedUp.Incarnation, c.Owner, unnoted)
+}
+
+// checkLaterLocals refuses a move while a later local cluster may have served. No file tells its writes from a rehearsal's.
+func (c *restoreCommand) checkLaterLocals(b *backup.Backup, known *basis) error {
+	dirs, err := known.LaterLocals(known.backedUp, b.FreezeNumber)
+	if i := slices.IndexFunc(dirs, local.HasRun); i >= 0 {
+		return fmt.Errorf("%s lacks any write to the later cluster in %s, which has run. If clients have used that, seal it, and take a new backup. "+
+			"If it was only a rehearsal, delete that directory, or leave out --move: the backup is sealed", c.File, dirs[i])
+	}
+	return err
 }
 
 // checkCurrent refuses to go on from a cluster file that the owner may have left behind.

@@ -60,7 +60,7 @@ func (c *restoreCommand) hosts(b *backup.Backup, known *basis) error {
 	if err := known.Replace(old, highest); err != nil {
 		return err
 	}
-	if err := known.Remember("cluster", f); err != nil {
+	if err := errors.Join(known.Remember("cluster", f), known.NoteSource(f, known.backedUp)); err != nil {
 		return err
 	}
 	if err := write(); err != nil {

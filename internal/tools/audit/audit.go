@@ -296,6 +296,9 @@ func (s *auditor) replay(ctx context.Context, l *ledger.Ledger, source follow.So
 }
 
 func (s *auditor) isPast(step *follow.Step) bool {
+	if last := s.tally.lastBefore; last != nil {
+		return step.Header.Index > last[step.Header.Shard]
+	}
 	return !s.tally.To.IsZero() && step.Past(s.tally.To)
 }
 

@@ -171,7 +171,7 @@ func (c *Counter) count(ctx context.Context, pieces []piece, period service.Rang
 			group.Go(func() (err error) {
 				p := &pieces[i]
 				p.replays++
-				if p.part, err = c.replay(ctx, p.Range, seeds[i]); err == nil && p.final {
+				if p.part, _, err = c.replay(ctx, p.Range, seeds[i], nil); err == nil && p.final {
 					err = save(p.part)
 				}
 				return err
@@ -222,13 +222,18 @@ func (c *Counter) seeds(pieces []piece) (map[int]seed, error) {
 	return seeds, nil
 }
 
-func (c *Counter) replay(ctx context.Context, period service.Range, from seed) (*part, error) {
+// replay also returns each shard's last batch that may be from before the period's end. It takes those of an earlier replay, if any.
+func (c *Counter) replay(ctx context.Context, period service.Range, from seed, known []uint64) (_ *part, lastBefore []uint64, _ error) {
 	terms := c.Terms
 	terms.From, terms.To = service.Time(period.From), service.Time(period.To)
 	claimant := NewClaimant(c.Archive.File(), terms, c.Statements)
 	claimant.hour, claimant.tally.links, claimant.tally.long = c.hour(), from.links, from.long
+	claimant.tally.lastBefore, lastBefore = known, make([]uint64, len(c.Archive.File().Shards))
 	reached := period.From
 	claimant.Check = func(step *follow.Step) error {
+		if step.Earliest.Before(terms.To) {
+			lastBefore[step.Header.Shard] = step.Header.Index
+		}
 		if now := min(step.Earliest.Unix(), period.To); step.Header.Shard == 0 && now > reached {
 			c.done.Add(now - reached)
 			reached = now
@@ -237,7 +242,17 @@ func (c *Counter) replay(ctx context.Context, period service.Range, from seed) (
 	}
 	err := claimant.Archive(ctx, c.Archive.Since(terms.From.Add(-warmUp)), c.Member)
 	c.done.Add(period.To - reached)
-	return claimant.part(), err
+	return claimant.part(), lastBefore, err
+}
+
+// replayDue replays a period that is over by the keeper's clock. A replay takes an outage for clocks that have jumped and may yet
+// be put back into the period, so it can reach the archive's end in doubt. A second one knows that they were not.
+func (c *Counter) replayDue(ctx context.Context, period service.Range, from func() seed) (*part, error) {
+	p, lastBefore, err := c.replay(ctx, period, from(), nil)
+	if err == nil && !p.final {
+		p, _, err = c.replay(ctx, period, from(), lastBefore)
+	}
+	return p, err
 }
 
 // CountHours counts each whole hour that an archive has and that is not counted yet, once its calls have had the time to end.
@@ -272,11 +287,13 @@ func (c *Counter) CountHours(ctx context.Context, now time.Time) error {
 	}
 	for i := range pieces {
 		if p := &pieces[i]; p.part == nil {
-			from := seed{links{}, longCalls{}}
-			if i > 0 {
-				from = seed{maps.Clone(pieces[i-1].links), pieces[i-1].long.handed()}
+			from := func() seed {
+				if i == 0 {
+					return seed{links{}, longCalls{}}
+				}
+				return seed{maps.Clone(pieces[i-1].links), pieces[i-1].long.handed()}
 			}
-			if p.part, err = c.replay(ctx, p.Range, from); err != nil || !p.final {
+			if p.part, err = c.replayDue(ctx, p.Range, from); err != nil || !p.final {
 				return err
 			} else if err := c.kept().save(p.part); err != nil {
 				return err

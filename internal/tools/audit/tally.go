@@ -72,6 +72,8 @@ type tally struct {
 	unknown      int64                  // whether overtaken
 	leftOut      map[sig.PublicKey]bool // whether Without names a key
 	finished     int                    // shards whose log has gone on well past the period
+	// lastBefore, if set, has each shard's last batch that may be from before To, as an earlier replay of all the log has found.
+	lastBefore []uint64
 	// links and guessed, if set, are those of a part. Links may begin with some from before the replay.
 	links, guessed links
 	// long has the calls that were handed to the replay, or that it has handed on.

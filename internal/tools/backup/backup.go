@@ -59,6 +59,8 @@ type Backup struct {
 	deleted []iter.Seq[ledger.Kept] // of each shard that has any
 	lapsed  ledger.Lapsed           // in any of the shards, since an id may move to any new one
 	floor   uint64                  // of versions, likewise
+	// newest is the cluster file under which an archive was replayed, or nil.
+	newest *cluster.File
 }
 
 // Open checks a whole backup.

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -56,7 +57,8 @@ func (b *Backup) Succeed(f *cluster.File, highest uint16) error {
 	}
 	fresh := cluster.NewID()
 	f.ID, f.Incarnation = clusterID(fresh[:randomBytes], b.contents()), highest+1
-	f.Rules = b.File.MaxRules() // since the workers may know no later ones
+	// The workers may know no later rules, and an archive's state may need these. A file that names none stays readable by its own release.
+	f.Rules = cmp.Or(b.newest, b.File).Rules
 	return nil
 }
 

@@ -66,6 +66,6 @@ func OpenUntil(ctx context.Context, path, archiveDir string, target follow.Targe
 	// The owner signs this, and so every site must stop at the same batches.
 	sum := sig.Digest("lockledger/2/restore-until", signed.sum, codec.Append(nil, codec.Func(func(c *codec.Coder) { codec.U64s(c, &cut.Batches) })))
 	b := fromCut(signed.file, cut, sum)
-	b.Unread = stopped.unread
+	b.Unread, b.newest = stopped.unread, file
 	return b, stopped.addTo(b)
 }

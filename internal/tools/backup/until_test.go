@@ -249,3 +249,26 @@ func TestARestoreToACutReadsOnPastGapsAndDamage(t *testing.T) {
 		t.Errorf("of a damaged file, it reports %v", b.Unread)
 	}
 }
+
+func TestARestoreHasTheRulesThatItsBackupOrItsArchiveHasReached(t *testing.T) {
+	x := cluster.Generate(1, 3, 1, 1).Under(0) // as 0.5.0 wrote it, which reads no file that names any
+	followtest.Place(t, x)
+	d := &followtest.Disk{Log: lt.NewUnder(t, x, 0, cluster.EarliestRules)}
+	d.Put(1, "x", "v")
+	d.Show()
+	d.Checkpoint()
+	followtest.Serve(t, 3, d)
+	path, raised := backUpUnder(t, d, d.File), x.Change(func(f *cluster.File) { f.Rules = cluster.KnownRules }).File
+	d.Put(2, "y", "v")
+
+	alone, err := Open(path)
+	check(t, err)
+	replayed, err := OpenUntil(t.Context(), path, archiveUnder(t, d, raised), follow.Target{ToEnd: true})
+	check(t, err)
+	for b, want := range map[*Backup]uint16{alone: 0, replayed: cluster.KnownRules} {
+		f := &cluster.File{Rules: cluster.EarliestRules}
+		if check(t, b.Succeed(f, 0)); f.Rules != want {
+			t.Errorf("with %d records, the new file names rules %d, not %d", b.Records, f.Rules, want)
+		}
+	}
+}

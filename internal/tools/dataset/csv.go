@@ -124,12 +124,18 @@ func (r *reader) readCSV() error {
 	widths := newWidths(l)
 	setApart := map[int]bool{} // lines that follow an empty one
 	next, exported := 1, false // the line after the last row
+	passed := l.line           // lines
 	for {
 		cells, err := c.Read()
 		if errors.Is(err, io.EOF) {
 			break
 		}
 		raw := rows.take(c.InputOffset())
+		if errors.Is(err, errLongRow) {
+			r.reject(passed+1+bytes.Count(raw[:len(raw)-len(bytes.TrimLeft(raw, "\r\n"))], newline), "%v", err)
+			return nil
+		}
+		passed += bytes.Count(raw, newline)
 		if bad, ok := errors.AsType[*csv.ParseError](err); ok {
 			r.reject(l.line+bad.StartLine, "%v; a cell with a quote in it must be in quotes, and that quote doubled", bad.Err)
 			continue

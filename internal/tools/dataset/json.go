@@ -38,6 +38,9 @@ func (r *reader) readJSON(array bool) {
 		if _, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
 			r.reject(line, `it is not an object, such as {"name": "acct/1", "value": "100"}`)
 			continue
+		} else if errors.Is(err, errLongRow) {
+			r.reject(line, "%v", err)
+			return
 		} else if err != nil {
 			r.reject(line, "it is not JSON: %v", err)
 			return

@@ -63,11 +63,15 @@ func (s *source) text() io.Reader {
 	return text
 }
 
-// lines returns the first n lines.
+// lines returns the first n lines, or those that end within the length of the longest row.
 func (s *source) lines(n int) (head []byte) {
-	text := bufio.NewReader(s.text())
+	limited := &io.LimitedReader{R: s.text(), N: longestRow}
+	text := bufio.NewReader(limited)
 	for range n {
 		line, err := text.ReadBytes('\n')
+		if err != nil && limited.N == 0 {
+			break
+		}
 		if head = append(head, line...); err != nil {
 			break
 		}

@@ -2,9 +2,15 @@ package dataset
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"slices"
 )
+
+// longestRow bounds the memory that a stray quote can take. The longest record fills a twentieth of it, even if each byte is escaped.
+const longestRow = 8 << 20
+
+var errLongRow = errors.New("a row begins here and goes on for over 8 MiB; look for a quote that nothing closes")
 
 // window feeds a parser, and keeps the text of the row that it is at.
 type window struct {
@@ -28,6 +34,9 @@ func (w *window) Read(p []byte) (int, error) {
 
 // fill reads on, unless the text has ended.
 func (w *window) fill() bool {
+	if w.err == nil && len(w.kept) > longestRow {
+		w.err = errLongRow
+	}
 	if w.err != nil {
 		return false
 	}
@@ -35,7 +44,7 @@ func (w *window) fill() bool {
 		w.kept = slices.Grow(w.kept, 16<<10)
 	}
 	var n int
-	n, w.err = w.in.Read(w.kept[len(w.kept):cap(w.kept)])
+	n, w.err = w.in.Read(w.kept[len(w.kept):min(cap(w.kept), longestRow+1)])
 	w.kept = w.kept[:len(w.kept)+n]
 	return true
 }

@@ -108,6 +108,20 @@ func (t *tracks) ruleOut(ctx context.Context, vouchers []Vouchers) error {
 	return nil
 }
 
+// checkStates refuses a cut that starts from one shard's saved state, if another shard ends so long before it that the state may have forgotten its cites.
+// A backup's vouchers rule that out, and so does a moment, which every state is before.
+func (t *tracks) checkStates() error {
+	for _, k := range t.all {
+		for _, short := range t.all {
+			if end := max(short.baseTime, nanos(short.last.Latest)); t.target.Until.IsZero() && k.baseTime-end > int64(maxStale) {
+				return fmt.Errorf("a transfer might be half there: shard %d ends at %s, and the archive has shard %d only from %s on; give an older copy of the archive, or restore from a backup",
+					short.shard, stamp(end), k.shard, stamp(k.baseTime))
+			}
+		}
+	}
+	return nil
+}
+
 // lastCited returns the last batch of another shard, from one on, that a shard's archive truly cites, or zero.
 // That archive ends after the batch was made, so up to there the other shard cannot truly cite anything beyond it.
 func (t *tracks) lastCited(ctx context.Context, k, other *track, from uint64) (last uint64, failed error) {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/core/ledger"
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
 	"github.com/lockledger/lockledger/internal/protocol/feed"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
@@ -142,6 +143,35 @@ func TestWhatLiesBeyondAnArchiveIsRefusedWithItsLastCut(t *testing.T) {
 	for want, target := range map[string]follow.Target{"give --to-end": {Until: a.moment(0).Add(time.Hour)}, "it has a gap there": afterGap} {
 		if _, err := a.restore(t, target); err == nil || !strings.Contains(err.Error(), want) || !strings.Contains(err.Error(), "--cut "+last.Cut.String()) {
 			t.Errorf("got %v, want %q and the cut %v", err, want, last.Cut)
+		}
+	}
+}
+
+// An export starts from saved states, and the archive may have dropped all that are as old as the short shard's end.
+func TestAStateFromAfterAnotherShardsEndHidesNoHalfOfATransfer(t *testing.T) {
+	for _, later := range []time.Duration{time.Second, 12 * time.Minute} {
+		a := newArchived(t)
+		short := a.stretches[1]
+		a.Transfer(a.keep)
+		for left := later; left > 0; left -= time.Second {
+			a.Disks[0].Wait(time.Second)
+		}
+		state := a.Disks[0].Ledger.Tip().Index
+		a.Disks[0].Wait(time.Second)
+		a.keep(0)
+		a.stretches[1] = short
+		load := func() ([]*ledger.Ledger, error) {
+			r := follow.NewReplay(t.Context(), a.File, 0, ledger.New(a.File, 0), a.stretches[0].After(0))
+			defer r.Close()
+			return []*ledger.Ledger{r.Ledger, ledger.New(a.File, 1)}, r.To(state)
+		}
+		for _, target := range []follow.Target{a.end(), a.cutAt(len(a.stretches[0]), len(short))} {
+			cut, err := follow.Reach(t.Context(), a.File, load, nil, func(shard uint16, after uint64) (follow.Source, error) { return a.stretches[shard].After(after), nil }, target)
+			if err == nil {
+				t.Errorf("from a state that is %v later, the cut has %q", later, a.Values(cut))
+			} else if !strings.Contains(err.Error(), "might be half there") {
+				t.Error(err)
+			}
 		}
 	}
 }

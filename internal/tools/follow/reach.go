@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -74,6 +75,9 @@ func Reach(ctx context.Context, file *cluster.File, load Load, vouchers []Vouche
 	}
 	if err == nil {
 		err = t.lookBeyond(ctx)
+	}
+	if err == nil && vouchers == nil {
+		err = t.checkStates()
 	}
 	if refusal, ok := errors.AsType[*Refusal](err); ok {
 		refusal.Sides, err = t.cutsBefore(ctx, false, refusal.batches...)
@@ -161,24 +165,37 @@ func (t *tracks) reach(ctx context.Context) error {
 	return t.each(t.advance)
 }
 
-// keepWhole goes on to the batches that the cut cites, or refuses it. The last cut has each transfer whole, whatever it cites.
+// keepWhole goes on to the batches that the cut cites, or refuses it. The last cut halves no transfer in the log
+// that was read, whatever that cites, so only the cites of the backup count for it.
 func (t *tracks) keepWhole(ctx context.Context, vouchers []Vouchers) error {
-	if t.ends != nil {
-		return nil
+	var ofBackup []map[ledger.Need]uint64
+	for _, k := range t.all {
+		cites := maps.Clone(k.cites)
+		maps.DeleteFunc(cites, func(_ ledger.Need, at uint64) bool { return at != k.start })
+		ofBackup = append(ofBackup, cites)
 	}
+	if t.ends == nil {
+		if err := t.meetCites(ctx, vouchers); err == nil || t.target.Cut.IsZero() || !t.isEnd(ctx) {
+			return err
+		}
+	}
+	for shard, k := range t.all {
+		k.cites = ofBackup[shard]
+	}
+	return t.meetCites(ctx, vouchers)
+}
+
+func (t *tracks) meetCites(ctx context.Context, vouchers []Vouchers) error {
 	moved, err := t.followCites(ctx)
 	for moved && err == nil {
 		if err = t.each(t.advance); err == nil {
 			moved, err = t.followCites(ctx)
 		}
 	}
-	if err == nil {
-		err = t.ruleOut(ctx, vouchers)
+	if err != nil {
+		return err
 	}
-	if err != nil && !t.target.Cut.IsZero() && t.isEnd(ctx) {
-		return nil
-	}
-	return err
+	return t.ruleOut(ctx, vouchers)
 }
 
 // aim checks that the backup or the archive has a cut's batch, before anything is replayed.

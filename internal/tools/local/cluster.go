@@ -79,7 +79,7 @@ func Start(ctx context.Context, dir string, o Options) (*Cluster, error) {
 	if IsChild() {
 		return nil, errors.New("a node cannot start a cluster; a test binary must call cli.Main if local.IsChild")
 	}
-	c := &Cluster{dir: dir, options: o, lock: flock.New(filepath.Join(dir, "lock"))}
+	c := &Cluster{dir: dir, options: o, lock: flock.New(filepath.Join(dir, lockName))}
 	if err := c.start(ctx); err != nil {
 		c.Close()
 		return nil, err
@@ -272,4 +272,13 @@ func (c *Cluster) Close() {
 		_ = store.RemoveMarkers(c.File.ID.String()) // one that stays does no harm
 	}
 	c.lock.Close()
+}
+
+// lockName is the file that Start locks, and leaves behind.
+const lockName = "lock"
+
+// HasRun reports whether a directory has a cluster that has ever been started.
+func HasRun(dir string) bool {
+	_, err := os.Lstat(filepath.Join(dir, lockName))
+	return err == nil
 }

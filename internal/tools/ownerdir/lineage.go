@@ -3,6 +3,7 @@
 package ownerdir
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -106,6 +107,34 @@ func (l *Lineage) Replace(old *cluster.File, above uint16) error {
 		}
 	}
 	return l.Remember("cluster", old)
+}
+
+func (l *Lineage) sourceNote(f *cluster.File) string {
+	return filepath.Join(l.dir, fmt.Sprint("source-", f.Incarnation))
+}
+
+// NoteSource records which cluster's backup f is made from.
+func (l *Lineage) NoteSource(f, backedUp *cluster.File) error {
+	return durable.WriteFile(l.sourceNote(f), fmt.Appendln(nil, backedUp.Incarnation), 0o600)
+}
+
+// Replaced returns the clusters whose place f has taken, latest first: its backup's, and every hosted one since, which may never have served.
+// If an earlier release has signed f, that is only the last hosted one.
+func (l *Lineage) Replaced(f *cluster.File) ([]*cluster.File, error) {
+	var source uint16
+	for _, old := range l.Hosted {
+		if old.Incarnation < f.Incarnation {
+			source = max(source, old.Incarnation)
+		}
+	}
+	last := source
+	err := readNumber(l.sourceNote(f), &source)
+	replaced := slices.DeleteFunc(l.All(), func(old *cluster.File) bool {
+		hosted := slices.Contains(l.Hosted, old)
+		return old.Incarnation >= f.Incarnation || old.Incarnation != source && (!hosted || old.Incarnation < min(source, last))
+	})
+	slices.SortStableFunc(replaced, func(a, b *cluster.File) int { return cmp.Compare(b.Incarnation, a.Incarnation) })
+	return replaced, err
 }
 
 // Inherited reports whether the directory took its cluster over from another key than its own.

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/lockledger/lockledger/internal/base/durable"
+	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 )
 
@@ -107,4 +108,20 @@ func (l *Lineage) PerhapsMovedTo(f *cluster.File, seal uint64, above uint16) (ui
 		}
 	}
 	return last, nil
+}
+
+// LaterLocals returns the directories, still in place, of the local clusters that came after f and were not sealed before f's seal of that number.
+func (l *Lineage) LaterLocals(f *cluster.File, seal uint64) (dirs []string, _ error) {
+	_, sealedBefore, err := l.beforeSeal(f, seal)
+	for _, local := range l.Local {
+		if local.Incarnation <= f.Incarnation || slices.Contains(sealedBefore, strconv.Itoa(int(local.Incarnation))) {
+			continue
+		}
+		standIn, _ := os.ReadFile(l.standInNote(local)) // PerhapsMovedTo judges a cluster without this note
+		dir := filepath.Dir(string(standIn))
+		if own, err := profiles.Load(filepath.Join(dir, cluster.FileName)); err == nil && own.ID == local.ID {
+			dirs = append(dirs, dir)
+		}
+	}
+	return dirs, err
 }
