@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/lockledger/lockledger/internal/base/durable"
 	"github.com/lockledger/lockledger/internal/core/ledger"
@@ -108,6 +109,11 @@ func (c *exportCommand) recordsOf(cut *follow.Cut, err error) (records []ledger.
 	}
 	if report = asOf(cut.Time) + ".\n"; !cut.Salvaged {
 		report += fmt.Sprintf("Cursor: %v\n", cut.Name())
+	}
+	for shard, edge := range cut.Edges {
+		if edge.End != nil && edge.Latest.Sub(cut.Time) > time.Second {
+			report += fmt.Sprintf("Shard %d goes on longer in the archive, and has its writes up to %s too.\n", shard, describeWhen(edge.When))
+		}
 	}
 	return records, report, nil
 }

@@ -64,6 +64,8 @@ func (f *PastFlags) reach(ctx context.Context) (*follow.Cut, error) {
 	target := cutTarget(f.At.cursor)
 	if target.Until, target.ToEnd = f.At.moment.Time, f.ToEnd; !target.Until.IsZero() {
 		kept.Await(ctx, target.Until)
+	} else if f.ToEnd {
+		kept.Await(ctx, start)
 	}
 	return kept.Reach(ctx, target)
 }

@@ -52,7 +52,7 @@ func (b books) ask(ctx context.Context, o *Op, args ...string) (printed []byte, 
 
 // statement writes one down as a stream of the feed. It ends at the moment of an export.
 func (b books) statement(ctx context.Context, name string, from int64, export *Op) {
-	o := &Op{ID: b.id(), Kind: "stream", How: "statement", Prefix: name, Call: from - widestDate, Got: from, Parent: export.ID}
+	o := &Op{ID: b.id(), Kind: "stream", How: "statement", Prefix: name, Call: from, Got: from, Parent: export.ID}
 	o.Client = o.ID
 	lines, err := b.ask(ctx, o, "statement", name,
 		"--from", timeOfDay(from).Format(time.RFC3339Nano), "--to", timeOfDay(export.Got).Format(time.RFC3339Nano))
@@ -63,8 +63,8 @@ func (b books) statement(ctx context.Context, name string, from int64, export *O
 	given := 0
 	for line := range bytes.Lines(lines) {
 		w := written{Name: name}
-		if insist(json.Unmarshal(line, &w)); w.Latest != "" { // such a line is in each period that it may belong to
-			o.Call, o.Parent = 1, ""
+		if insist(json.Unmarshal(line, &w)); w.Latest != "" { // a wide range goes by its end, which may be after the acknowledgement
+			o.Call = 1
 		}
 		given++
 		emit(b.line(o, given, w))

@@ -9,11 +9,7 @@ import (
 	ll "github.com/lockledger/lockledger"
 )
 
-const (
-	pastExports, questionsPerExport = 8, 25
-	// While a witness is missing, a write is dated to a range this wide. An export has it only if all of that is before the moment.
-	widestDate = 100 * ms
-)
+const pastExports, questionsPerExport = 8, 25
 
 // past asks the run's archive what the records were at some moments of the run, and for statements and jobs. It reads the feed on from one of those moments.
 func past(dir, program, profile, atZero string) {
@@ -28,7 +24,7 @@ func past(dir, program, profile, atZero string) {
 	var last *stream
 	for range pastExports {
 		at := ops[rand.IntN(len(ops))].Call
-		o := &Op{ID: l.id(), Kind: "stream", How: "past", Call: at - widestDate, Got: at}
+		o := &Op{ID: l.id(), Kind: "stream", How: "past", Call: at, Got: at}
 		if s := l.exportAs(ctx, c, o, program, "--archive", dir+"/archive", "--at", timeOfDay(at).Format(time.RFC3339Nano)); s != nil {
 			last = s
 			for range questionsPerExport {

@@ -23,7 +23,7 @@ type call struct{ called, acknowledged int64 }
 func lateWitnesses(t *testing.T, random *rand.Rand, late time.Duration, tellers []int) (l *timeline, calls []call) {
 	l = newTimeline(t)
 	l.run(2 * tick)
-	calls = make([]call, l.x)
+	calls = append(calls, make([]call, l.x)...)
 	var seen [3]int64
 	for left := 40; left >= 0; left-- {
 		l.now, l.x = l.now+1+random.Int64N(int64(10*time.Millisecond)), l.x+1

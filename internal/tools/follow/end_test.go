@@ -85,6 +85,8 @@ func TestTheEndOfAnArchiveKeepsAShardThatGoesOnLonger(t *testing.T) {
 			t.Error(err)
 		} else if got := a.Values(cut); got != [2]string{"after", "before"} || cut.Edges[1].End == nil {
 			t.Errorf("the cut has %q, and ends with %+v", got, cut.Edges[1])
+		} else if cut.Time.After(cut.Edges[1].Latest) {
+			t.Errorf("the cut is as of %v, but lacks shard 1 from %v on", cut.Time, cut.Edges[1].Latest)
 		}
 	}
 }

@@ -305,6 +305,11 @@ func (t *tracks) finish(ctx context.Context, ledgers []*ledger.Ledger, vouchers 
 			c.Time = at
 		}
 	}
+	for _, k := range t.all { // the last cut is complete only up to its first end
+		if at := cmp.Or(k.edge.Earliest, time.Unix(0, k.baseTime).UTC()); t.ends != nil && at.Unix() > 0 && at.Before(c.Time) {
+			c.Time = at
+		}
+	}
 	t.complete(ledgers)
 	for _, k := range t.all {
 		c.Edges = append(c.Edges, k.edge)

@@ -248,7 +248,7 @@ func TestARestoreUntilATimeKeepsExactlyWhatAHistoryDatesBeforeIt(t *testing.T) {
 			kept, err := w.restore(t, writes, follow.Target{Until: moment})
 			refusal, refused := errors.AsType[*follow.Refusal](err)
 			switch {
-			case err != nil && !w.wrong && !(refused && w.leavesOpen(refusal, moment)):
+			case err != nil && !w.wrong && (!refused || !w.leavesOpen(refusal, moment)):
 				t.Errorf("with right clocks, %v is refused: %v", moment, err)
 			case refused:
 				for _, side := range refusal.Sides {
