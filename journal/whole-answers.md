@@ -17,6 +17,7 @@
 | Take the last batches once, after the 100 ms in which transfers arrive | A busy account nearly always has a pin whose decision is then before one shard's last batch, and whose write is after the other's. So the witnesses are asked twice: the first answer says what must be there, and the second how far to wait. |
 | Have each job wait for every shard | One shard that is down would add ten seconds to all jobs. A job waits for the others only if its answer needs them. |
 | Let the client refuse a job that comes without `Current` | A keeper of 0.6.0 sends every job so, and an upgrade would break `Job`. The keeper refuses instead. |
+| With `--archive`, replay the log after the book if its span has under 64 MiB | Under load on three cores, `job` then took 15 s and a statement 23 s. Waiting for a book that is being written takes about a second. |
 | A new field for the gaps before a job's last use | That needs new rules. They are sent as one gap at the log's start, which means the same. |
 
 **Left.** Without a book, `job` finds its log by the archive's tables of ids. A table that is lost looks like a file without ids, so only `verify` notices it.

@@ -46,7 +46,7 @@ type uses struct {
 // find reads all of the book. Of other log it replays the pieces in which the archive's tables have a request for the id,
 // those that a request from the book or from before a gap may reach into, and the witnesses' log.
 func (w *uses) find(ctx context.Context) error {
-	pieces, err := w.needed(w.Shard)
+	pieces, err := w.pieces(w.Shard)
 	var places []archive.Batches
 	if err == nil && slices.ContainsFunc(pieces, func(p piece) bool { return p.booked == nil }) {
 		places, err = w.Archive.Job([]byte(w.Name))

@@ -44,7 +44,7 @@ type Reader struct {
 	// only, if set, is the one record whose writes the question needs, beside ids.
 	only string
 	// CatchUp sets these. Asked is the time of the question, if only a running archive tells of the present.
-	// No log is needed after a shard's batch in enough.
+	// A shard's book needs no later log once it has its batch in enough.
 	horizons map[uint16]horizon
 	asked    int64
 	enough   map[uint16]uint64
@@ -100,6 +100,9 @@ func (r *Reader) pieces(shard uint16) (all []piece, _ error) {
 	}
 	all = append(all, unbookedOf(shard, spans, volumes)...)
 	slices.SortFunc(all, func(a, b piece) int { return int(int64(a.First - b.First)) })
+	if enough, known := r.enough[shard]; known && len(volumes) > 0 && volumes[len(volumes)-1].Last >= enough {
+		return slices.DeleteFunc(all, func(p piece) bool { return p.First > volumes[len(volumes)-1].Last }), nil
+	}
 	if r.Member == nil {
 		return all, nil
 	}

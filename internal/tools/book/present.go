@@ -19,6 +19,8 @@ const (
 	legsWithin = wire.ClocksAgree
 	// A transfer from just before a period's end may be written this long after it.
 	lateLegsWithin = time.Minute
+	// A book that is being written ends no longer ago than this.
+	bookedWithin = time.Minute
 )
 
 // horizon is where a shard's log ended, by a majority of its witnesses.
@@ -46,7 +48,7 @@ func (r *Reader) hasPresent(shard uint16, batch uint64) bool {
 }
 
 // CatchUp prepares for a question about a period. If that may reach the present, it asks the witnesses where
-// the log ends, or without them waits for a running archive. Then it waits for the book, if that saves a long replay.
+// the log ends, or without them waits for a running archive. Then it waits for the book, which is quicker than a replay.
 func (r *Reader) CatchUp(ctx context.Context, p books.Period) {
 	now := time.Now()
 	if over := now.Add(-lateLegsWithin); p.EndsBy(over.UnixNano()) {
@@ -97,25 +99,15 @@ func (r *Reader) askWitnesses(ctx context.Context) {
 	all.Wait()
 }
 
-// awaitsBook reports whether a shard's book ends before log that is needed, and is slow to replay.
+// awaitsBook reports whether a shard's book is being written, and has yet to reach the question.
 func (r *Reader) awaitsBook() bool {
-	for shard := range r.enough {
-		pieces, _ := r.needed(shard) // the answer reports that
-		if n := len(pieces); n > 1 && pieces[n-1].cost > cheap && pieces[n-2].booked != nil {
+	for shard, enough := range r.enough {
+		volumes, _, _ := shelfOf(r.Archive, shard).list() // the answer reports that
+		if n := len(volumes) - 1; n >= 0 && volumes[n].Last < enough && time.Since(time.Unix(volumes[n].to, 0)) < bookedWithin {
 			return true
 		}
 	}
 	return false
-}
-
-// needed is pieces, without those from after the question that are slow to replay.
-func (r *Reader) needed(shard uint16) ([]piece, error) {
-	pieces, err := r.pieces(shard)
-	enough, known := r.enough[shard]
-	for n := len(pieces) - 1; known && n > 0 && pieces[n].cost > cheap && pieces[n-1].Last >= enough; n-- {
-		pieces = pieces[:n]
-	}
-	return pieces, err
 }
 
 // catching is the server's book on its way to the present.

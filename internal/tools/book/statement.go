@@ -23,7 +23,7 @@ func (r *Reader) Statement(ctx context.Context, q books.Question, each func(*boo
 		return nil, err
 	}
 	w := r.walk(q, each)
-	pieces, err := r.needed(w.Shard)
+	pieces, err := r.pieces(w.Shard)
 	if err != nil {
 		return nil, err
 	}

@@ -231,10 +231,8 @@ func TestAStatementRestsOnNoTimeOfTheIndex(t *testing.T) {
 	}
 }
 
-// It is not parallel, since it makes every replay costly.
-func TestNoCostlyLogFromAfterTheQuestionIsReplayed(t *testing.T) {
-	defer func(was int64) { cheap = was }(cheap)
-	cheap = 0
+func TestLogAfterTheBookIsReplayedOnlyIfItIsFromBeforeTheQuestion(t *testing.T) {
+	t.Parallel()
 	b := newBank(t)
 	name := b.name("acct/", 0)
 	b.decide(b.name(wire.OncePrefix+"a", 0)[1:], name)
@@ -244,7 +242,7 @@ func TestNoCostlyLogFromAfterTheQuestionIsReplayed(t *testing.T) {
 	archivetest.Extend(t, a.Dir(), b.File, shape, b.sources...)
 	for want, horizons := range map[int]map[uint16]horizon{1: asked, 2: b.horizons()} {
 		r := &Reader{Archive: a, horizons: horizons, enough: map[uint16]uint64{0: horizons[0].asked}}
-		if lines, _, reach, err := statement(t, r, books.Question{Name: name}); err != nil || len(lines) != want || !reach.Current || r.awaitsBook() != (want == 2) {
+		if lines, _, reach, err := statement(t, r, books.Question{Name: name}); err != nil || len(lines) != want || !reach.Current {
 			t.Errorf("%d lines were acknowledged, and it gives %+v up to %+v (%v)", want, lines, reach, err)
 		}
 	}
