@@ -186,11 +186,12 @@ function overtaking(r: Reader): Check {
     must(!(session instanceof Refusal), "unsigned", "the receipt is not in the batch");
     must(cluster.certifiesHeader(certificate, header), "unsigned", "no quorum of witnesses certified the batch");
     must(cluster.signed(opener.key, "overtaking", signature, encoded), "unsigned", "the worker did not record this");
-    const latest = (item.before ?? item.after).latestSend;
-    // biome-ignore lint/complexity/useMathMinMax: Math.min takes no bigint
-    const lead = (latest > answered ? answered : latest) - called;
+    const entered = item.after.latestSend;
+    const latest = entered <= sent ? (item.before ?? item.after).latestSend : entered;
+    const unbounded = entered < sent - 100_000_000n || latest > answered;
+    const lead = (unbounded ? answered : latest) - called;
     must(drawsWrite(item) && lead > 0n, "no-cheat", "the entry is not the receipt of an overtaken write");
-    const exact = latest !== sent && latest <= answered;
+    const exact = !unbounded && latest !== sent && latest !== sent + 1n;
     const detail = `session ${sessionName(session)}, by ${exact ? "" : "up to "}${Number(lead) / 1e6} ms, the worst of ${count}`;
     return verdict(
       cluster,

@@ -154,24 +154,41 @@ func Sends(f *wire.Frame) (sends []wire.LatestSend) {
 	return sends
 }
 
-// LatestSends gives the send time of the last request for each record, in the frames that are dated no later than until.
+// LatestSends gives the send time of the last request or peek for each record, in the frames that are dated no later than until.
 func LatestSends(frames []wire.Frame, until int64) map[string]int64 {
+	return latestSends(frames, until, true)
+}
+
+// LatestClaims is LatestSends without the peeks.
+func LatestClaims(frames []wire.Frame) map[string]int64 {
+	return latestSends(frames, math.MaxInt64, false)
+}
+
+func latestSends(frames []wire.Frame, until int64, peeks bool) map[string]int64 {
 	byName := map[string]int64{}
 	for i := range frames {
-		if f := &frames[i]; f.Sent <= until {
-			Claims(f, func(c wire.Claim) { byName[string(c.Name)] = max(byName[string(c.Name)], f.Sent) })
+		f := &frames[i]
+		if f.Sent > until {
+			continue
 		}
+		note := func(name []byte) { byName[string(name)] = max(byName[string(name)], f.Sent) }
+		Ops(f, func(op *wire.Op) {
+			for _, c := range op.Claims {
+				note(c.Name)
+			}
+			if peeks && op.Verb == wire.Peek {
+				note(op.Name)
+			}
+		})
 	}
 	return byName
 }
 
-// Claims walks those of a frame's own requests.
-func Claims(f *wire.Frame, each func(wire.Claim)) {
+// Ops walks a frame's own operations.
+func Ops(f *wire.Frame, each func(*wire.Op)) {
 	var op wire.Op
 	_ = op.ReadEach(f.Ops, func() bool { // nonsense asks for nothing
-		for _, c := range op.Claims {
-			each(c)
-		}
+		each(&op)
 		return true
 	})
 }

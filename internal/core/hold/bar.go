@@ -56,16 +56,24 @@ func (r *Rule) Bars(came time.Duration, frames []wire.Frame) bool {
 		}
 		return o.Number >= lacking && (o.holds || !o.checked)
 	}
+	// A leader that lacks a write keeps back only what it has asked about, and under earlier rules it may not ask about peeks.
+	asked := latest
+	if !wire.PeeksInReceipts.In(r.file.MaxRules()) {
+		asked = clearance.LatestClaims(frames)
+	}
 	for o := range r.overdue(came) {
 		if !lacks(o) {
 			continue
 		}
-		limit, passed := r.limit(o.Sent, o.first), false
-		if o.rivals(latest, func(_ []byte, sent int64) { passed = passed || sent > limit }); passed {
+		limit, passed, sends := r.limit(o.Sent, o.first), false, asked
+		if r.leaderHas(o) {
+			sends = latest
+		}
+		if r.rivals(o, sends, func(_ []byte, sent int64) { passed = passed || sent > limit }); passed {
 			return true
 		}
 	}
-	for name, sent := range latest {
+	for name, sent := range asked {
 		for _, e := range r.line.byRecord[name] {
 			if sent <= e.limit {
 				break

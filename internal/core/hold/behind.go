@@ -85,7 +85,7 @@ func (r *Rule) keepBehind(o *relay, now time.Duration) {
 		return
 	}
 	if o.inquired == 0 {
-		if o.inquired = now; o.session.mayWrite && len(written(&o.Frame)) > 0 {
+		if o.inquired = now; o.session.mayWrite && writesOf(&o.Frame).any() {
 			o.first = now
 		}
 	}

@@ -275,7 +275,7 @@ func (r *Rule) check(o *relay, l *ledger.Ledger) {
 	} else if (r.closing(o) || r.signed(o)) && !o.checked {
 		o.checked = true
 		o.knock = len(o.Ops) == 0 && o.Number == s.stamped+1 && (tight || l.Resting(s.id))
-		o.holds = s.mayWrite && (o.knock || r.large(o) || o.ofGateway() || o.Number <= s.confirm || len(written(&o.Frame)) > 0)
+		o.holds = s.mayWrite && (o.knock || r.large(o) || o.ofGateway() || o.Number <= s.confirm || writesOf(&o.Frame).any())
 	}
 	// A session that fits now may have had no room in a batch that passed it. Room comes back once a second, which is too seldom for a habit.
 	o.excused = o.excused || tight || o.knock

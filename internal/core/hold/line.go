@@ -109,7 +109,7 @@ func (r *Rule) leaderHas(o *relay) bool {
 
 // list returns how many records it has read.
 func (r *Rule) list(o *relay, sent int64) int {
-	l, e, names := &r.line, &listing{relay: o}, written(&o.Frame)
+	l, e, names := &r.line, &listing{relay: o}, writesOf(&o.Frame).records
 	for _, name := range names {
 		if o.session.client.Rights.Writes(name) {
 			e.records, e.bytes = append(e.records, string(name)), e.bytes+listingBytes+len(name)

@@ -20,6 +20,7 @@ func (l *Ledger) sight(s *session, op *wire.Op) wire.Answer {
 	if refusal := l.refusal(s, asked, hashes); refusal != 0 {
 		return refusal
 	}
+	l.notePeek(op.Name)
 	found, r := l.peek(op.Name, hashes[0]), l.table.find(op.Name, hashes[0])
 	seen := &wire.Sight{Op: op.Number, Tag: op.Tag(), Version: found.Shown(), Home: l.homeOf(r)}
 	if seen.Content = (wire.Content{Name: op.Name, HasValue: found.HasValue, Value: found.Value}); !found.HasValue {

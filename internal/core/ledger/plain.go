@@ -88,7 +88,7 @@ func (l *Ledger) drawPlain(in *upcoming, op *wire.PlainOp) bool {
 		u.note(r, s)
 		u.last.Set(&r.last)
 		step.Mode, step.Claim = c.Mode, uint16(i)
-		r.last.DrawAlone(step, &r.head, f.sent)
+		r.last.DrawAlone(step, &r.head, l.sentOn(r, c.Mode))
 		l.needUnhashed()
 		e := l.unhashed.add(r)
 		r.touched, e.part, e.item = l.work.index, s.part, s.part.Mark()

@@ -127,6 +127,9 @@ func (s *Snapshot) writeHead() {
 	if len(l.lines.used()) > 0 {
 		k.add(itemTurns)
 	}
+	if l.peeks.latest != 0 {
+		k.add(itemPeeks)
+	}
 	if len(l.gaps) > 0 {
 		k.add(itemGaps)
 	}

@@ -53,6 +53,7 @@ const (
 	itemBelow      // see freeze.go
 	itemFrozenPin  // of the session before it
 	itemTurns      // only if there are any
+	itemPeeks      // likewise
 )
 
 // itemTrial has no fields: see wire.TrialCheckpoint.
@@ -150,6 +151,8 @@ func (it *item) Code(c *codec.Coder) {
 		codec.List(c, &it.l.places, (*linePlace).code)
 	case itemTurns:
 		it.l.lines.code(c)
+	case itemPeeks:
+		it.l.peeks.code(c)
 	case itemGaps:
 		codec.List(c, &it.l.gaps, (*gap).code)
 	case itemBars:

@@ -16,7 +16,13 @@ type Rounds struct {
 	Opening, Closing wire.Round
 	// Began, if set, is when the call made an earlier request in another shard.
 	Began time.Duration
+	// Called is when the call was made, put off by each of its waits behind a holder. Requests that were sent later
+	// overtake it, also before this round. The session sets it for a first round, and adds this one's wait.
+	Called time.Duration
+	// OfWrite says that the call asks for an exclusive lock, here or in another shard.
+	OfWrite bool
 
+	queuedAt       int64         // when the witnesses saw its first ticket wait, or zero
 	asked          time.Duration // for Op
 	opened, closed time.Duration // when Op and its end were last framed
 	drawn          time.Duration // when its first receipt came

@@ -15,6 +15,7 @@ type sentFrame struct {
 	lastOp   uint64
 	requests [2]int // by class
 	among    int    // the requests in flight as it left, with its own
+	leadsOn  bool   // a write waits for the answer to one of its reads
 	// The credit that it still takes, and all that was taken when it left.
 	values, ahead int
 }

@@ -37,12 +37,44 @@ func (s *Session) frameWith(op uint64) *sentFrame {
 	return nil
 }
 
-// overtaken is wire.Overtaken for a receipt that has just come.
-func (s *Session) overtaken(receipt *wire.Item) time.Duration {
-	if f := s.frameWith(receipt.Op); f != nil {
-		return wire.Overtaken(receipt.After.LatestSend, f.Sent, s.now-f.at)
+// overtaken is Record.Overtaken for a receipt that has just come. A later round of a write across shards counts from its call.
+func (s *Session) overtaken(r *Request, receipt *wire.Item) time.Duration {
+	f := s.frameWith(receipt.Op)
+	if f == nil {
+		return -1
 	}
-	return -1
+	if r.Rounds != nil && r.Rounds.Began != 0 && receipt.Mode == lock.Exclusive {
+		if lead, exact := s.trip(r, f).Lead(receipt); exact {
+			return lead
+		} else if lead > s.file.Tolerance {
+			return -1
+		}
+	}
+	return wire.Overtaken(receipt.After.LatestSend, f.Sent, s.now-f.at)
+}
+
+// trip counts from the call, since a leader can have a write refused, keep it waiting in its client, or be slow to answer its earlier rounds.
+func (s *Session) trip(r *Request, f *sentFrame) evidence.Trip {
+	unsent := cmp.Or(r.made, ticksOf(f.at)).until(f.at)
+	if r.Rounds != nil && r.Rounds.Called != 0 {
+		unsent = f.at - r.Rounds.Called
+	}
+	return evidence.Trip{Called: f.Sent - int64(max(unsent, 0)), Sent: f.Sent, Answered: f.Sent + int64(s.now-f.at)}
+}
+
+// noteQueued is given the receipt of each ticket that waits.
+func (r *Request) noteQueued(receipt Source) {
+	if n := r.Rounds; n != nil && n.queuedAt == 0 {
+		n.queuedAt = receipt.delivery.Certificate.Time()
+	}
+}
+
+// noteWaited is given a request's last grant. It times the wait by the witnesses' clocks, so that a late reply does not pass for a holder.
+func (s *Session) noteWaited(r *Request, grant Source) {
+	if n := r.Rounds; n != nil && n.queuedAt != 0 {
+		waited := max(time.Duration(grant.delivery.Certificate.Latest()-n.queuedAt), 0)
+		n.Called, n.queuedAt = n.Called+min(waited, s.now-n.Called), 0
+	}
 }
 
 // noteOvertaking is given each item that note has accepted.
@@ -54,9 +86,7 @@ func (s *Session) noteOvertaking(receipt Certified) {
 	if r == nil || f == nil {
 		return
 	}
-	// It counts from the call, since a leader can have a write refused, or keep it waiting in its client.
-	unsent := max(cmp.Or(r.made, ticksOf(f.at)).until(f.at), 0)
-	trip := evidence.Trip{Called: f.Sent - int64(unsent), Sent: f.Sent, Answered: f.Sent + int64(s.now-f.at)}
+	trip := s.trip(r, f)
 	lead, exact := trip.Lead(receipt.Item)
 	if lead <= s.file.Tolerance {
 		return

@@ -22,7 +22,7 @@ type watch struct {
 	unsent, unkept   wire.Doubt // since the last lap for a frame, and the last in kept
 	lappedAt         time.Duration
 	kept             wire.Laps
-	cutAt            time.Duration // the last turn in which the session was cut off
+	awayFrom, awayTo time.Duration // the last stretch in which the session was cut off, or its own links lagged
 }
 
 // wake reads the clock at the start of a turn.
@@ -31,7 +31,9 @@ func (s *Session) wake() {
 	if s.now = s.env.Now(); w.every != 0 {
 		d := core.Slept(s.now-w.ran, w.every)
 		if s.cutOff() { // which may have begun at any time since the last sign of a network
-			d, w.cutAt = wire.Doubt{Away: s.now - min(w.ran, max(w.cutAt, s.link.heard, s.relays.queue.ended))}, s.now
+			d = w.away(min(w.ran, max(s.link.heard, s.relays.queue.ended)), s.now)
+		} else if since, lagged := s.laggedSince(w.ran); lagged {
+			d = w.away(since, s.now)
 		}
 		w.unsent.Add(d)
 		w.unkept.Add(d)
@@ -40,6 +42,16 @@ func (s *Session) wake() {
 		core.AddLap(&w.kept, wire.Lap{At: s.now, Doubt: w.unkept}, keptLaps)
 		w.unkept = wire.Doubt{}
 	}
+}
+
+// away returns what a stretch that ends now adds to those that have been counted. It may begin before the last.
+func (w *watch) away(from, now time.Duration) wire.Doubt {
+	if from > w.awayTo {
+		w.awayFrom, w.awayTo = from, from
+	}
+	counted := w.awayTo - w.awayFrom
+	w.awayFrom, w.awayTo = min(w.awayFrom, from), now
+	return wire.Doubt{Away: now - w.awayFrom - counted}
 }
 
 // cutOff reports whether the witnesses are as silent as the leader. No provider can bring that about.

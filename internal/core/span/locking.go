@@ -32,6 +32,7 @@ func (r *Request) ask(n int, verb wire.Verb) bool {
 	if l.request.Op.Verb = r.verb(n, verb); n > 0 {
 		l.request.Op.Rest, l.rounds.Began = r.homed, r.began
 	}
+	l.rounds.Called, l.rounds.OfWrite = r.called, r.pins
 	if !l.do(l.submit) {
 		r.release(session.ErrClosed)
 		return false
@@ -49,7 +50,7 @@ func (l *leg) submit() {
 
 // nameHome runs in the home's turn, and has the pins that are asked for from now on name this request. Earlier ones may still be reading the last name.
 func (r *Request) nameHome(home wire.Ref) {
-	r.began = r.legs[0].rounds.Asked()
+	r.began, r.called = r.legs[0].rounds.Asked(), max(r.called, r.legs[0].rounds.Called)
 	if r.home.Home = home; r.pins {
 		r.homed = &wire.Op{Across: &wire.Across{Home: home}}
 	}
@@ -124,7 +125,7 @@ func (l *leg) granted() {
 	if !l.wasGranted() {
 		l.ref = s.Ref(&l.request)
 	}
-	l.held, l.latest = true, s.Latest()
+	l.held, l.latest, r.called = true, s.Latest(), max(r.called, l.rounds.Called)
 	if l.opened(); r.phase != acquiring {
 		return
 	}

@@ -86,7 +86,7 @@ func (p *post) send() {
 	r, home := p.whole, p.whole.legs[0]
 	r.listPins()
 	p.tail.Home, p.tail.Legs, p.request.Deadline, p.rounds.Began = home.ref, r.home.Legs, r.deadline, r.began
-	r.phase, r.pledged = posting, true
+	p.rounds.Called, r.phase, r.pledged = r.called, posting, true
 	if !home.do(func() {
 		r.citePins()
 		home.session().Submit(&p.request)

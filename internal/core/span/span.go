@@ -58,6 +58,7 @@ type Request struct {
 	phase     phase
 	call      call
 	began     time.Duration // when the home was asked
+	called    time.Duration // see session.Rounds
 	deadline  time.Duration // of the Commit or Release
 	home      wire.Across
 	homed     *wire.Op      // what a pin says of its home
@@ -115,6 +116,9 @@ func split(sessions Sessions, shardOf func([]byte) uint16, whole *session.Reques
 	op := &whole.Op
 	r := &Request{sessions: sessions, watcher: whole.Watcher, trail: whole.Trail, places: make([]place, len(op.Claims))}
 	r.asks, r.applies, r.askBy, r.runBy, r.ids = op.Verb, op.Applies, whole.Deadline, whole.RunBy, whole.IDs
+	if whole.Rounds != nil {
+		r.called = whole.Rounds.Called
+	}
 	shards := make([]uint16, 0, 8)
 	for i, claim := range op.Claims {
 		r.places[i].shard = shardOf(claim.Name)
@@ -364,7 +368,7 @@ func (r *Request) reserveFrom(n int) {
 		l := r.legs[n]
 		if bytes := l.request.ToReserve(l.writes); bytes > 0 {
 			op := session.OpOf(wire.Op{Verb: wire.Reserve, Across: &wire.Across{Pin: l.ref, Bytes: uint32(bytes)}})
-			reserve := &session.Request{Op: op, Deadline: r.deadline, RunBy: l.request.RunBy, Rounds: &session.Rounds{Opening: wire.Following}}
+			reserve := &session.Request{Op: op, Deadline: r.deadline, RunBy: l.request.RunBy, Rounds: &session.Rounds{Opening: wire.Following, OfWrite: true}}
 			reserve.Watcher = reservation{r, n, reserve}
 			if !l.do(func() { l.session().Submit(reserve) }) {
 				r.release(session.ErrClosed)

@@ -117,6 +117,13 @@ func (r *Request) report(sum wire.Call) {
 	home.do(func() { home.session().Report(&home.request, sum) })
 }
 
+// Again returns the Rounds for the call's next attempt, whose records of overtaking then count from the same moment.
+func (r *Request) Again() *session.Rounds {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return &session.Rounds{Called: r.called}
+}
+
 // Conclude must be given all the attempts at an Apply before it returns. They are one call, which the last one reports.
 func Conclude(attempts []*Request) {
 	var earlier []session.Interval

@@ -10,22 +10,35 @@ import (
 // the witnesses so busy that a claim would put the leader's delays down to them.
 
 var (
-	errRepeats = errors.New("it has a frame or a parcel twice, or more notices than there are witnesses")
+	errRepeats = errors.New("it has a frame, a parcel or a witness's notice twice")
+	errStale   = errors.New("it has a certificate or notices of room that change nothing")
 	errSkipped = errors.New("it has frames that the rules do not take")
 )
 
 // repeats needs no ledger, so it can come before any signature is checked.
-func repeats(body *wire.Body, witnesses int) bool {
+func repeats(body *wire.Body) bool {
 	for i := 1; i < len(body.Frames); i++ {
 		if body.Frames[i].Digest() == body.Frames[i-1].Digest() {
 			return true
 		}
 	}
-	origins := map[wire.Origin]bool{}
-	for i := range body.Carried {
-		origins[body.Carried[i].Origin()] = true
+	return twice(body.Carried, (*wire.Carried).Origin) ||
+		twice(body.Notices, func(n *wire.Notice) uint8 { return n.Witness }) ||
+		twice(body.Room, func(n *wire.RoomNotice) uint8 { return n.Witness })
+}
+
+// twice reports whether two items have the same name.
+func twice[T any, N comparable](items []T, name func(*T) N) bool {
+	names := map[N]bool{}
+	for i := range items {
+		names[name(&items[i])] = true
 	}
-	return len(origins) < len(body.Carried) || len(body.Notices) > witnesses
+	return len(names) < len(items)
+}
+
+// stale reports whether the tip's child has statements that its leader's own ledger must have found useless.
+func (w *Witness) stale(body *wire.Body) bool {
+	return body.Settles != nil && body.Settles.Position.Index <= w.Ledger.Settled().Index || len(body.Room) > 0 && !w.Ledger.Heeds(body.Room)
 }
 
 // skips reports whether the batch has frames that its leader's own ledger must have dropped. A false result is the graver charge.

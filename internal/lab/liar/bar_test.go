@@ -18,6 +18,11 @@ import (
 
 // passedInFailovers reports whether a read gets ahead of a write of some values, which was made 2 s before it.
 func (w *world) passedInFailovers(values, size int) bool {
+	return w.readInFailovers(values, size, func(c *sim.Client) *sim.Call { return c.Get("0") }).Value(0) == ""
+}
+
+// readInFailovers returns that read, once it has ended.
+func (w *world) readInFailovers(values, size int, ask func(*sim.Client) *sim.Call) *sim.Call {
 	writer, reader := w.client(0), w.client(0)
 	w.need("first reads", writer.Get("0").AwaitEnd(time.Second) && reader.Get("0").AwaitEnd(time.Second))
 	for _, n := range w.Coordinators {
@@ -32,7 +37,7 @@ func (w *world) passedInFailovers(values, size int) bool {
 	var read *sim.Call
 	for i := range 5 {
 		if w.Run(300 * ms); i == 3 {
-			read = reader.Get("0")
+			read = ask(reader)
 		}
 		w.Run(300 * ms)
 		for _, n := range w.Coordinators {
@@ -44,7 +49,7 @@ func (w *world) passedInFailovers(values, size int) bool {
 		w.orders[n] = liar.Orders{}
 	}
 	w.need("both answers", write.AwaitEnd(2*time.Second) && write.Err == nil && read.AwaitEnd(time.Second) && read.Err == nil)
-	return read.Value(0) == ""
+	return read
 }
 
 func TestFailoversPutNoLateGetAheadOfAnApply(t *testing.T) {

@@ -272,7 +272,8 @@ func twoHistories(d *draft) bool {
 }
 
 func writes(f *wire.Frame) bool {
-	return evidence.FirstClaim(f, lock.Exclusive) != nil || slices.ContainsFunc(f.Bundled, func(f wire.Frame) bool { return writes(&f) })
+	opens := slices.ContainsFunc(decode(f), func(op wire.Op) bool { return op.Verb == wire.Open })
+	return opens || evidence.FirstClaim(f, lock.Exclusive) != nil || slices.ContainsFunc(f.Bundled, func(f wire.Frame) bool { return writes(&f) })
 }
 
 // holdOneWrite keeps a write back for breakReceipt.

@@ -147,6 +147,7 @@ var Cheats = append([]*Cheat{
 	{Name: "pad-old-frames", Does: "pads a batch with a frame that the log already has", Charge: evidence.WrongBatch, batch: padOldFrame},
 	{Name: "pad-copies", Does: "pads a batch with a copy of one of its frames", Charge: evidence.WrongBatch, batch: padCopies},
 	{Name: "pad-notices", Does: "pads a batch with copies of old notices", Charge: evidence.WrongBatch, Needs: PastExpiry, batch: padNotices},
+	{Name: "pad-certificate", Does: "pads a batch with a certificate that the log already has", Charge: evidence.WrongBatch, batch: padSettlement},
 	{Name: "unsigned-lie", Does: "serves a stale value once, without signing it", Charge: evidence.BadReply, delivery: unsignedLie},
 	{Name: "keep-back", Does: "keeps one delivery from a waiter", Charge: evidence.KeptBack, delivery: keepBack},
 	GatewayLies,

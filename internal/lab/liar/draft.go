@@ -55,7 +55,8 @@ type notes struct {
 	latest  map[wire.SessionID]*part
 	tickets []item // that drew the tickets which may still be open
 	// grants has the last grant of each record, to each session and to anybody (the zero session).
-	grants map[grantee]item
+	grants  map[grantee]item
+	settles *wire.Settlement // the last
 }
 
 type grantee struct {

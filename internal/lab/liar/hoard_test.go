@@ -43,6 +43,7 @@ type hoarder struct {
 	short   uint64              // so many fewer
 	padding func() []wire.Frame // in each
 	opening []wire.Frame        // in a new-view batch
+	undated bool                // it gives frames no date, however stale the log is
 	// Afterwards it logs all that it has kept, oldest first.
 	kept []*wire.Settlement
 }
@@ -116,11 +117,14 @@ func (h *hoarder) cut(epoch wire.Epoch, body *wire.Body) {
 		body.Settles, h.kept = h.kept[0], h.kept[1:]
 	}
 	tip, file := h.book.Tip(), h.member.File
+	if len(body.Frames) > 0 && !h.undated && h.Wall()-h.book.Time() > int64(30*time.Second) {
+		body.Date = h.Wall()
+	}
 	var err error
 	if h.result, err = h.book.Extend(body, func(r *ledger.Result) (wire.Position, error) {
 		body.Grants = r.Grants
 		h.tip = &wire.Batch{Body: codec.Append(nil, body)}
-		h.tip.Header = wire.Header{Rules: wire.Rules, Epoch: epoch, Index: tip.Index + 1, Leader: h.member.Credential.Key, Prev: tip.Hash, Body: body.Hash(), Root: r.Tree.Root()}
+		h.tip.Header = wire.Header{Rules: file.MaxRules(), Epoch: epoch, Index: tip.Index + 1, Leader: h.member.Credential.Key, Prev: tip.Hash, Body: body.Hash(), Root: r.Tree.Root()}
 		h.tip.Header.Signature = h.member.Key.Sign(h.tip.Header.Digest(file.ID))
 		return h.tip.Header.Position(file.ID), nil
 	}); err != nil {

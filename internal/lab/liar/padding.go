@@ -25,6 +25,16 @@ func padNotices(d *draft) bool {
 	return len(d.body.Notices) > 0 && d.publish()
 }
 
+func padSettlement(d *draft) bool {
+	if d.body.Settles != nil {
+		d.notes.settles = d.body.Settles
+		return false
+	}
+	body := d.body
+	body.Settles = d.notes.settles
+	return body.Settles != nil && d.apply(body) && d.publish()
+}
+
 // rotateMajorities leaves a different minority to fetch each batch from its peers.
 func rotateMajorities(l *liar, to core.Peer, m wire.Message) bool {
 	b, ok := m.(*wire.Batch)

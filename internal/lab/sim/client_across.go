@@ -58,6 +58,9 @@ func (c *Call) trustedUntil() time.Duration {
 // Withdraw is a caller that gives up on its Commit across shards.
 func (c *Call) Withdraw(cause error) { c.client.Do(c.shard, func() { c.span.Withdraw(cause) }) }
 
+// Again is for the next attempt at a call across shards.
+func (c *Call) Again() *session.Rounds { return c.span.Again() }
+
 // Conclude is a caller that makes no more attempts at an Apply across shards.
 func Conclude(attempts ...*Call) {
 	var all []*span.Request

@@ -73,7 +73,7 @@ var mutants = []mutant{
 	{"count a recovering view change as good", "core/witness/epoch.go", "Good: w.good(),", "Good: true,"},
 	{"rank by index", "protocol/verify/batch.go", "return a.Tip.Rank(b.Tip)", "return int(a.Tip.Index) - int(b.Tip.Index)"},
 	{"open on f view changes", "protocol/verify/batch.go", "good >= shard.Quorum() ||", "good >= shard.Quorum()-1 ||"},
-	{"undo without the epoch guard", "core/witness/round.go", "if b := w.next(); b != nil && w.padded", "if o := w.round.newView; o != nil && !w.Installing() && !w.Ledger.Has(o.Position) { w.Rewind(verify.Highest(o.Parsed.ViewChanges).Tip) }\nif b := w.next(); b != nil && w.padded"},
+	{"undo without the epoch guard", "core/witness/round.go", "switch b := w.next(); {", "if o := w.round.newView; o != nil && !w.Installing() && !w.Ledger.Has(o.Position) { w.Rewind(verify.Highest(o.Parsed.ViewChanges).Tip) }\nswitch b := w.next(); {"},
 	{"reuse a boot nonce", "core/coordinator/coordinator.go", "wire.Run(env.Rand() | 1)", "1"},
 	{"take an express step beside another ticket", "core/ledger/express.go", "h.sure && h.guess.queue != 0 || ", ""},
 	{"give a lone request no lease", "core/ledger/lone.go", "m.lone.Len() + m.firm.Len()", "m.firm.Len()"},

@@ -29,13 +29,17 @@ type Overtaking struct {
 type Trip struct{ Called, Sent, Answered int64 }
 
 // Lead is how long after the call the latest request ahead of the write was sent. Unless it is exact, it is only the most that this can be:
-// a record keeps just its latest send time, so the write's own or a postdated one hides the others.
+// a record keeps just its latest send time, so the write's own or a postdated one hides the others. And a stale log may have cut them all short.
 func (t Trip) Lead(receipt *wire.Item) (lead time.Duration, exact bool) {
 	latest := receipt.After.LatestSend
-	if receipt.Kind.Grants() {
+	if latest < t.Sent-int64(wire.ClocksAgree) {
+		return time.Duration(t.Answered - t.Called), false
+	}
+	if latest <= t.Sent && receipt.Kind.Grants() {
 		latest = receipt.Predecessor.After.LatestSend
 	}
-	return time.Duration(min(max(latest, t.Called), t.Answered) - t.Called), latest != t.Sent && latest <= t.Answered
+	own := latest == t.Sent || latest == t.Sent+wire.BehindPeek
+	return time.Duration(min(max(latest, t.Called), t.Answered) - t.Called), !own && latest <= t.Answered
 }
 
 // Sign completes the record.

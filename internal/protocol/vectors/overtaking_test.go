@@ -12,17 +12,26 @@ import (
 func overtakings() []piece {
 	// The write is called now, sent after 10 ms and answered after 100.
 	const ms = int64(1e6)
-	behind := func(it wire.Item, latest int64, edits ...func(*evidence.Overtaking)) *evidence.Overtaking {
-		it.After.LatestSend, it.Predecessor.After.LatestSend = now+max(latest, 10*ms), now+latest
-		if it.Kind.Grants() {
-			rechain(&it)
-		}
+	of := func(it wire.Item, edits ...func(*evidence.Overtaking)) *evidence.Overtaking {
 		e := evidence.Overtaking{Receipt: show(partOf(it)), Trip: evidence.Trip{Called: now, Sent: now + 10*ms, Answered: now + 100*ms}, Count: 3}
 		e.Receipt.Content, e.Receipt.Wrote = wire.Content{Name: []byte(record)}, wire.Content{}
 		e = with(e, edits...)
 		b := encode(&e)
 		e.Signature = worker.Key.Sign(digest("overtaking", id, b[:len(b)-64]))
 		return &e
+	}
+	after := func(it wire.Item, latest int64) wire.Item {
+		it.After.LatestSend, it.Predecessor.After.LatestSend = now+max(latest, 10*ms), now+latest
+		if it.Kind.Grants() {
+			rechain(&it)
+		}
+		return it
+	}
+	behind := func(it wire.Item, latest int64, edits ...func(*evidence.Overtaking)) *evidence.Overtaking {
+		return of(after(it, latest), edits...)
+	}
+	entered := func(it wire.Item, before, own int64) *evidence.Overtaking {
+		return of(with(after(it, before), func(it *wire.Item) { it.After.LatestSend = now + own }))
 	}
 	shows := func(name string, e *evidence.Overtaking, magnitude, exact byte) piece {
 		h, key := &e.Receipt.Header, worker.Key.Public()
@@ -41,6 +50,10 @@ func overtakings() []piece {
 		shows("an Apply, passed before it was sent", behind(applied, 5*ms), 3, 1),
 		shows("hidden by its own send time", behind(queued, 5*ms), 4, 0),
 		shows("hidden by a postdated request", behind(taken, 60_000*ms), 7, 0),
+		shows("hidden by a stale log", entered(taken, -2000*ms, -2000*ms), 7, 0),
+		shows("behind a later peek", entered(applied, -ms, 40*ms), 6, 1),
+		shows("behind a peek from before it was sent", entered(applied, -ms, 10*ms+wire.BehindPeek), 4, 0),
+		shows("a free lock, passed before it was sent", entered(taken, 5*ms, 10*ms), 3, 1),
 		shows("a garbled signature on the header", behind(taken, 40*ms, func(e *evidence.Overtaking) { e.Receipt.Header.Signature[0]++ }), 6, 1),
 		fails("no later request", behind(taken, -ms), "no-cheat"),
 		fails("a read", behind(with(queued, func(it *wire.Item) { it.Mode = lock.Shared }), 40*ms), "no-cheat"),

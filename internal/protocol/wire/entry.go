@@ -120,6 +120,9 @@ func (p *Packed) versionAndFloor() (version, floor uint64) {
 // Content is the hash of the record's name and value.
 func (p *Packed) Content() *[32]byte { return (*[32]byte)(p[33:]) }
 
+// LatestSend is that of the summary.
+func (p *Packed) LatestSend() int64 { return int64(be.Uint64(p[111:])) }
+
 // Summary reads the state of the lock after the entry.
 func (p *Packed) Summary(s *lock.Summary) {
 	(*sig.Hash)(&s.Content).Set((*sig.Hash)(p.Content()))

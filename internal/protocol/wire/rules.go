@@ -193,4 +193,10 @@ const (
 	BusyShowsLooks Feature = 6
 	// AnyKeyProbes has an agent send a shard's probe for a caller that may lock nothing there. Before it, a worker takes the agent's refusal for an answer.
 	AnyKeyProbes Feature = 6
+	// PeeksInReceipts has a write's receipt show the peeks that were ahead of it. Witnesses also count on the leader to ask about peeks (package clearance).
+	PeeksInReceipts Feature = 6
+	// PeeksTimed has audits and claims count peeks as reads. Earlier logs give the counts that they always have.
+	PeeksTimed Feature = 6
+	// DatedSends lets a record's send times follow the batch's date, which witnesses check, where log time is stale.
+	DatedSends Feature = 6
 )

@@ -22,10 +22,15 @@ const (
 // ClocksAgree is how close the witnesses' times for a batch must be to count as one. It is above the time between two certificates of an idle shard.
 const ClocksAgree = 100 * time.Millisecond
 
+// BehindPeek is how many nanoseconds a write's receipt adds to its own send time, to say that a peek which was sent no later is ahead of it.
+const BehindPeek = 1
+
 // Overtaken reads from a receipt's latest send time how much later than its request the latest one ahead was sent. That
 // cannot be before the request, or after the round that brought the receipt. If it seems so, a clock is wrong, and the result is negative.
 func Overtaken(latest, sent int64, round time.Duration) time.Duration {
-	if lead := time.Duration(latest - sent); lead >= 0 && lead <= round {
+	if lead := time.Duration(latest - sent); lead == BehindPeek {
+		return 0
+	} else if lead >= 0 && lead <= round {
 		return lead
 	}
 	return -1

@@ -35,7 +35,11 @@ type excused struct {
 // excuse returns the most of a debt's time that the bank's own processes can have taken.
 func (m *meter) excuse(s *session, d debt) time.Duration {
 	if s.excused.debt != d {
-		s.excused = excused{d, s.laps.Between(d.from, d.to).Round() + m.hindered(d.batch, d.to-d.from, d.to-d.from).of(1)}
+		own, witnesses := s.laps.Between(d.from, d.to), m.hindered(d.batch, d.to-d.from, d.to-d.from)
+		if witnesses.flooded {
+			own.Away = 0 // a worker takes the witnesses' late answers for a fault of its own links
+		}
+		s.excused = excused{d, own.Round() + witnesses.of(1)}
 	}
 	return s.excused.by
 }

@@ -340,7 +340,7 @@ func (m *meter) frame(f *wire.Frame) {
 		if len(waits) > 0 {
 			waits[0].Ops, kept = waits[0].Ops-1, waits[0].Took
 		}
-		if class, counts := classOf(&m.op); counts {
+		if class, counts := classOf(&m.op, m.batch.rules); counts {
 			role := t.Rounds.Of(n)
 			if role == wire.Sole && class == releases && m.ungranted(s, m.op.Number, f.Acked) {
 				role = wire.Following // as newer clients mark it: it only tidies up after a call that has given up
@@ -362,12 +362,14 @@ func (m *meter) ungranted(s *session, op, acked uint64) bool {
 	return r != nil && (r.part > acked || m.queued[ref{s.id, op}] != nil)
 }
 
-func classOf(op *wire.Op) (_ class, counts bool) {
+func classOf(op *wire.Op, rules uint16) (_ class, counts bool) {
 	switch {
 	case op.Verb.Commits():
 		return commits, true
 	case op.Verb == wire.Release:
 		return releases, true
+	case op.Verb == wire.Peek, op.Verb == wire.IsOpen:
+		return reads, wire.PeeksTimed.In(rules)
 	case op.Verb == wire.Open, slices.ContainsFunc(op.Claims, func(c wire.Claim) bool { return c.Mode == lock.Exclusive }):
 		return writes, op.Verb != wire.Look
 	}
@@ -386,6 +388,8 @@ func (m *meter) await(r *request) {
 		if i := slices.IndexFunc(claims, func(c wire.Claim) bool { return !wire.IsOnce(c.Name) }); i >= 0 && m.List != nil {
 			r.name = string(claims[i].Name)
 		}
+	} else if m.op.Verb == wire.Peek && m.List != nil {
+		r.name = string(m.op.Name)
 	}
 }
 

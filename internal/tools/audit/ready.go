@@ -25,6 +25,7 @@ type hindrance struct {
 	wire.Doubt
 	sending time.Duration // the longest sleep in which a countersignature may have waited to leave
 	work    time.Duration // over one batch
+	flooded bool          // by the leader, who so has caused the time away and the work, which are left out
 }
 
 // unvouched is the hindrance where too few witnesses have spoken.
@@ -32,7 +33,7 @@ var unvouched = hindrance{Doubt: wire.Doubt{Away: longest}}
 
 func (h *hindrance) add(other hindrance) {
 	h.Add(other.Doubt)
-	h.sending, h.work = max(h.sending, other.sending), max(h.work, other.work)
+	h.sending, h.work, h.flooded = max(h.sending, other.sending), max(h.work, other.work), h.flooded || other.flooded
 }
 
 // of returns the most that it adds to consecutive rounds. Each may wait for the work on the batches before its own, too.
@@ -72,7 +73,7 @@ func (t *trail) add(index uint64, r wire.Ready) {
 
 // around returns the witness's hindrance from some time before it got a batch until some time after it saved it.
 // That needs a later write, since nothing else shows that its countersignature left.
-func (t *trail) around(index uint64, before, after time.Duration) hindrance {
+func (t *trail) around(index uint64, before, after time.Duration, floods *floods) hindrance {
 	at, _ := slices.BinarySearchFunc(t.writes, index, func(w write, index uint64) int { return cmp.Compare(w.last, index) })
 	if at == 0 || at+1 >= len(t.writes) {
 		return unvouched
@@ -89,8 +90,12 @@ func (t *trail) around(index uint64, before, after time.Duration) hindrance {
 	for at > 0 && t.laps[at-1].At > from {
 		at--
 	}
+	first := t.writes[at].first
 	for ; at < len(t.laps) && t.laps[at].At <= to; at++ {
 		h.work = max(h.work, t.writes[at].work)
+	}
+	if floods.among(first, t.writes[min(at, len(t.writes)-1)].last) {
+		h.Away, h.work, h.flooded = 0, 0, true
 	}
 	return h
 }
@@ -100,13 +105,15 @@ type readiness struct {
 	set    uint32
 	quorum int
 	trails []trail
+	floods floods
 }
 
 func (r *readiness) add(step *follow.Step) {
 	shard := &step.File.Shards[step.Header.Shard]
 	if r.trails == nil || r.set != step.File.Set() {
-		*r = readiness{step.File.Set(), shard.Quorum(), make([]trail, len(shard.Witnesses))}
+		*r = readiness{set: step.File.Set(), quorum: shard.Quorum(), trails: make([]trail, len(shard.Witnesses))}
 	}
+	r.floods.add(step)
 	for i := range step.Stretch.Times {
 		t := &step.Stretch.Times[i]
 		if at := step.Offset - step.Stretch.Offset(t); at >= 0 && at < len(t.Ready) && t.Ready[at].Clock != 0 {
@@ -120,7 +127,7 @@ func (r *readiness) add(step *follow.Step) {
 func (r *readiness) around(index uint64, before, after time.Duration) (all hindrance) {
 	each := make([]hindrance, 0, 16)
 	for n := range r.trails {
-		each = append(each, r.trails[n].around(index, before, after))
+		each = append(each, r.trails[n].around(index, before, after, &r.floods))
 	}
 	slices.SortFunc(each, func(a, b hindrance) int { return cmp.Compare(a.of(1), b.of(1)) })
 	for _, h := range each[:r.quorum] {

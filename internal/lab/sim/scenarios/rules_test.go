@@ -7,7 +7,6 @@ import (
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/core/coordinator"
-	"github.com/lockledger/lockledger/internal/core/ledger"
 	"github.com/lockledger/lockledger/internal/core/replica"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -49,12 +48,16 @@ func TestALeaderUnderEarlierRulesIsReplacedAndNotAccused(t *testing.T) {
 		}
 		return p.From == other
 	})
-	var l *ledger.Ledger
-	if !w.Until(5*time.Second, func() bool { l = w.Witnesses[0].Witness(0).Ledger; return l.Tip().Index > 0 }) || opened == 0 {
+	if !w.Until(5*time.Second, func() bool { return opened > 0 }) {
 		t.Fatal("no epoch was opened")
 	}
-	if w.Run(100 * time.Millisecond); signed > 0 || l.Rules() != 1 {
-		t.Errorf("%d countersignatures under rules %d", signed, l.Rules())
+	if !w.Until(2*time.Second, func() bool { return opened > len(w.Witnesses) && w.Witnesses[0].Witness(0).Status().Epoch > 1 }) {
+		t.Error("its epoch goes on")
+	}
+	for _, n := range w.Witnesses {
+		if stored := n.Witness(0).Ledger.Tip().Index; signed > 0 || stored > 0 { // a later certificate would cover them
+			t.Errorf("%d countersignatures under earlier rules, and %s has stored %d batches", signed, n, stored)
+		}
 	}
 	cut.Remove()
 	old.Kill() // before it signs a fork, since its next batch follows the header that it really made

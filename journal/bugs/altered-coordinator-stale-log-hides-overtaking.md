@@ -1,0 +1,20 @@
+# After a minute without logged certificates, reads pass a write unrecorded
+
+**Found by** an independent test, with an altered coordinator.
+
+**How it showed.** The leader handed out its certificates but logged none. After 63 s it put reads ahead of writes that were made 505 ms earlier, and the writers had no record.
+
+**Cause.** A record keeps no send time later than a minute after log time, so that a wrong clock cannot mark it for good. Only the leader moves log time. All send times were then cut to a moment before the call, which a worker read as no overtaking.
+
+**Fix.** It has two parts.
+
+- A receipt whose latest send time is over 100 ms before the write's own has been cut short. Its record says "up to" the whole round. That holds under any rules, and in both verifiers.
+- From rules 6 the bound follows the batch's date. A batch that cuts any time short is stored only if the witnesses' clocks put that bound well in the future, by the check that deadlines already use.
+
+**The first part alone was not enough.** The leader can stamp the read on the stale time, log a certificate, and then stamp the write. That receipt looks sound. This stays possible under rules 5.
+Witnesses cannot refuse frames on a stale log there: after an outage an honest leader must stamp their offers before it can get any certificate.
+
+**Tests.** `TestAStaleLogHidesNoOvertaking`, `TestWitnessesStoreNoBatchWhoseSendTimesAreCutShortForWantOfADate` and `TestWitnessesCheckTheDateThatBoundsASendTime`.
+The margin of 100 ms keeps the verdicts of two released vectors, whose made-up receipts are a few milliseconds before their own writes. From rules 6 no cut can fall within it.
+
+**Cost.** None for a usual frame. After an outage of a minute, a leader that has yet to hear most witnesses' clocks can lose its epoch, without blame.
