@@ -4,23 +4,24 @@ The program's own pool of threads will not do: it may be busy, and the program w
 """
 
 import asyncio
-import os
 import threading
 from collections.abc import Callable
 from concurrent.futures import Future
 from typing import Any, TypeVar
 
+from . import forks
+
 T = TypeVar("T")
 
-# By process id and key. A forked child has none of its parent's threads.
-_under_way: dict[tuple[int, object], Future[Any]] = {}
+# By process and key. A forked child has none of its parent's threads.
+_under_way: dict[tuple[forks.Process, object], Future[Any]] = {}
 
 
 def start(key: object, work: Callable[[], T]) -> Future[T]:
     """Gives work a thread, or joins the work with that key that is under way. So what hangs takes only one thread."""
     future: Future[T] = Future()
     future.set_running_or_notify_cancel()  # so that no waiter can cancel it for the others
-    own_key = os.getpid(), key
+    own_key = forks.process(), key
     if (first := _under_way.setdefault(own_key, future)) is not future:
         return first
 

@@ -5,33 +5,57 @@ and waits, and can leave nothing half done.
 """
 
 import asyncio
-import os
+import contextlib
 import queue
 import selectors
 import threading
 from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 
-from .errors import note_interruption
+from . import forks
+from .errors import AgentError, note_interruption
 from .link import Granted, make_call
 from .route import Route
-from .wire import Request
+from .wire import ENDS_GRANT, RELEASE, Request
 
 T = TypeVar("T")
 
-# By process id. A forked child leaves its parent's loop alone.
-_loops: dict[int, asyncio.AbstractEventLoop] = {}
+# A forked child leaves its parent's loop alone.
+_loops: dict[forks.Process, asyncio.AbstractEventLoop] = {}
 # From Python 3.12, a program that is exiting can start no thread. Its calls then run the loop themselves.
 _unattended: set[asyncio.AbstractEventLoop] = set()
 
 
 def call(route: Route, request: Request, timeout: float | None) -> Any:
     """Returns the reply or raises AgentError."""
+    if request.kind in ENDS_GRANT and _is_in_loop():
+        return _end_unawaited(route, request)
     return run(lambda: make_call(route, request, timeout))
+
+
+def _is_in_loop() -> bool:
+    """Reports whether the caller has interrupted the loop's own work, as the garbage collector's finalizers do."""
+    running = asyncio._get_running_loop()
+    return running is not None and running is _loops.get(forks.process())
+
+
+def _end_unawaited(route: Route, request: Request) -> Any:
+    """Has the loop end a grant once it runs again."""
+
+    async def end() -> None:
+        with contextlib.suppress(AgentError):
+            await make_call(route, request, None)
+
+    asyncio.run_coroutine_threadsafe(end(), asyncio.get_running_loop())
+    if request.kind != RELEASE:
+        raise AgentError("unknown", "it is sent, but a finalizer cannot wait for its answer")
+    return {}
 
 
 def run(calls: Callable[[], Coroutine[Any, Any, Any]]) -> Any:
     """Runs calls on the loop. Whatever a signal handler raises meanwhile ends them."""
+    if _is_in_loop():
+        raise RuntimeError("a finalizer or a handler of the package's logger cannot wait for the agent")
     outcomes: queue.SimpleQueue[asyncio.Task[Any]] = queue.SimpleQueue()
     tasks: list[asyncio.Task[Any]] = []
 
@@ -46,7 +70,7 @@ def run(calls: Callable[[], Coroutine[Any, Any, Any]]) -> Any:
 
     loop = None
     try:
-        loop = _loops.get(os.getpid()) or _start_loop()
+        loop = _loops.get(forks.process()) or _start_loop()
         loop.call_soon_threadsafe(start)
         while loop in _unattended and outcomes.empty():
             loop.run_until_complete(asyncio.sleep(0.001))
@@ -68,7 +92,7 @@ def _start_loop() -> asyncio.AbstractEventLoop:
         if threading.main_thread().is_alive():
             raise
         _unattended.add(loop)
-    first = _loops.setdefault(os.getpid(), loop)
+    first = _loops.setdefault(forks.process(), loop)
     if first is not loop:
         loop.call_soon_threadsafe(loop.stop)
     return first

@@ -1,4 +1,7 @@
-"""Closes a forked child's copies of the streams. The agent learns of a worker's death only once the last is closed."""
+"""Tells a forked child from its ancestors, and closes its copies of the streams.
+
+The agent learns of a worker's death only once the last copy is closed.
+"""
 
 import os
 import socket
@@ -8,6 +11,15 @@ import weakref
 
 _lock = threading.RLock()  # no fork falls between making a socket and noting it
 _sockets: "weakref.WeakSet[socket.socket]" = weakref.WeakSet()
+_generation = 0
+
+# A process's id and generation. The id alone may have been a dead ancestor's, and a fork by C code changes only the id.
+Process = tuple[int, int]
+
+
+def process() -> Process:
+    """Returns the calling one."""
+    return os.getpid(), _generation
 
 
 def own_socket(family: int) -> socket.socket:
@@ -18,7 +30,9 @@ def own_socket(family: int) -> socket.socket:
         return sock
 
 
-def _close_inherited() -> None:
+def _begin_child() -> None:
+    global _generation
+    _generation += 1
     for sock in _sockets:
         if sock.fileno() >= 0:
             os.close(sock.detach())
@@ -26,4 +40,4 @@ def _close_inherited() -> None:
 
 
 if sys.platform != "win32":
-    os.register_at_fork(before=_lock.acquire, after_in_parent=_lock.release, after_in_child=_close_inherited)
+    os.register_at_fork(before=_lock.acquire, after_in_parent=_lock.release, after_in_child=_begin_child)

@@ -2,16 +2,17 @@
 
 import itertools
 import mmap
-import os
 from collections.abc import Iterator
 
-_free: dict[int, Iterator[tuple[mmap.mmap, int]]] = {}  # by process id
+from . import forks
+
+_free: dict[forks.Process, Iterator[tuple[mmap.mmap, int]]] = {}
 
 
-def _shared_byte(pid: int) -> tuple[mmap.mmap, int]:
+def _shared_byte(process: forks.Process) -> tuple[mmap.mmap, int]:
     """Returns a byte that forked children will share. A page for each would cost more than the rest of a grant."""
-    while not (byte := next(_free.get(pid, iter(())), None)):
-        _free[pid] = zip(itertools.repeat(mmap.mmap(-1, mmap.PAGESIZE)), range(mmap.PAGESIZE))
+    while not (byte := next(_free.get(process, iter(())), None)):
+        _free[process] = zip(itertools.repeat(mmap.mmap(-1, mmap.PAGESIZE)), range(mmap.PAGESIZE))
     return byte
 
 
@@ -22,17 +23,18 @@ class Owner:
     """
 
     def __init__(self) -> None:
-        self._pid = os.getpid()
-        self._page, self._refused = _shared_byte(self._pid)
+        self._process = forks.process()
+        self._page, self._refused = _shared_byte(self._process)
 
     def is_here(self) -> bool:
         """Reports whether the caller is that process."""
-        return os.getpid() == self._pid
+        return forks.process() == self._process
 
     def require(self) -> None:
         """Raises in any other process."""
-        if os.getpid() != self._pid:
-            raise RuntimeError(f"the grant belongs to process {self._pid}: use it there, or take another grant here")
+        if not self.is_here():
+            pid, _ = self._process
+            raise RuntimeError(f"the grant belongs to process {pid}: use it there, or take another grant here")
 
     def require_for_work(self) -> None:
         """Raises as require does, and tells the owner, which may never look at how its child ended."""

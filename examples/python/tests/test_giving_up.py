@@ -71,3 +71,43 @@ class GivingUpTest(AgentTest):
             with self.subTest(job), self.assert_fails(alone.exception.code):
                 agent.batch([valid, job])
         self.assertEqual(agent.get(["before invalid"]), [None])
+
+    def test_a_finalizer_in_the_packages_thread_ends_its_grant_and_waits_for_nothing(self) -> None:
+        source = """
+            from lockledger import blocking
+
+            def finalize():
+                held.release()
+                for call in marked.mark_done, lambda: agent.get(["finalized"]):
+                    try:
+                        call()
+                    except Exception as error:
+                        print(getattr(error, "code", type(error).__name__))
+
+            held, marked = agent.acquire({"exclusive": ["finalized"]}), agent.acquire({"once": "finalized"})
+            (loop,) = blocking._loops.values()
+            loop.call_soon_threadsafe(finalize)
+            agent.get(["finalized"])
+            try:
+                agent.acquire({"once": "finalized"})
+            except AgentError as error:
+                print(error.code)
+        """
+        self.assertEqual(self.output_of(source).split(), ["unknown", "RuntimeError", "already_exists"])
+
+    def test_a_child_with_an_ancestors_process_id_has_its_own_stream(self) -> None:
+        source = """
+            import signal
+            grant, first = agent.acquire({"exclusive": ["ancestor"]}), os.getpid()
+            if not os.fork():
+                signal.alarm(50)
+                os.getpid = lambda: first
+                print(agent.get(["descendant"]))
+                try:
+                    grant.text("ancestor")
+                except RuntimeError:
+                    print("refused")
+                os._exit(0)
+            os.wait()
+        """
+        self.assertEqual(self.output_of(source).split(), ["[None]", "refused"])
