@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os/exec"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/lab/lengthy"
 )
 
@@ -96,6 +98,50 @@ func TestASuccessIsSentWhileTheWitnessesHang(t *testing.T) {
 		}
 	}
 	t.Fatal(ctx.Err())
+}
+
+func TestARunThatAwaitsItsLockGoesOnInAFreeze(t *testing.T) {
+	lengthy.Test(t)
+	r := newRunbook(t, "--shards", "2", "--coordinators", "1")
+	holder := acquire(r.ctx, t, open(r.ctx, t, r.profile(), lockledger.WithLease(patience)), lockledger.Exclusive("jobs/pay"))
+	waiter := r.start("run --profile @worker --lease 1m --label the-waiter --once pay-8 jobs/pay -- echo paid", "waiter.log")
+	eventually(r.ctx, t, "the run's tickets", func() bool {
+		return strings.Contains(r.run("locks --profile @worker jobs/pay"), "the-waiter") && strings.Contains(r.run("locks --profile @worker"), "pay-8#run-2")
+	})
+	r.run("freeze --owner @owner --out @freeze.json")
+	freeze := r.start("freeze --profile @operator @freeze.json", "freeze.log")
+	eventually(r.ctx, t, "both shards to freeze", func() bool {
+		status, _, _ := command(r.ctx, t, "status", "--profile", r.profile())
+		return strings.Count(status, "FROZEN") == 2
+	})
+	must(t, holder.Release(r.ctx))
+	if err := errors.Join(waiter.Wait(), freeze.Wait()); err != nil || read(t, r.path("waiter.log")) != "paid\n" {
+		t.Errorf("%v: %s", err, read(t, r.path("waiter.log")))
+	}
+}
+
+// Any of them may get the marks, and another the lock.
+func TestRunsThatRaceForOneJobDoItOnce(t *testing.T) {
+	lengthy.Test(t)
+	r := newRunbook(t, "--shards", "2", "--coordinators", "1")
+	for n := range 4 {
+		id, name := fmt.Sprint("pay-", n), fmt.Sprint("jobs/", n)
+		holder := acquire(r.ctx, t, open(r.ctx, t, r.profile()), lockledger.Exclusive(name))
+		var runs []*exec.Cmd
+		for i := range 4 {
+			runs = append(runs, r.start(fmt.Sprintf("run --profile @worker --lease 1m --once %s %s -- echo paid", id, name), fmt.Sprint(id, "-", i)))
+		}
+		time.Sleep(time.Duration(n) * 50 * time.Millisecond)
+		_ = holder.Release(r.ctx) // or a busy machine has ended it
+		paid := 0
+		for i, run := range runs {
+			must(t, run.Wait())
+			paid += strings.Count(read(t, r.path(fmt.Sprint(id, "-", i))), "paid\n")
+		}
+		if paid != 1 {
+			t.Errorf("%s was paid %d times", id, paid)
+		}
+	}
 }
 
 func TestAFailureIsRecordedInAFreezeAndAfterAnOutage(t *testing.T) {

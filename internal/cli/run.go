@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -145,16 +146,7 @@ func (c *runCommand) hold(ctx context.Context, argv []string) error {
 	}
 	defer w.stop()
 	defer w.close()
-	g, err := c.take(&w, name, c.jobLocks())
-	switch {
-	case errors.Is(err, lockledger.ErrIDReused):
-		return c.askAsWorker(w)
-	case err != nil:
-		return err
-	case ctx.Err() != nil:
-		return context.Cause(ctx)
-	}
-	run := func(env map[string]any) guard.End {
+	run := func(g *lockledger.Grant, env map[string]any) guard.End {
 		sessionOf := func(name string) string { return w.client.ShardOf(name).Session() }
 		env["LOCKLEDGER_NAME"], env["LOCKLEDGER_TOKEN"], env["LOCKLEDGER_SESSION"] = name, g.Token(name), sessionOf(name)
 		env[heldVariable] = heldWith(sessionOf, withID(c.Once, name))
@@ -167,9 +159,21 @@ func (c *runCommand) hold(ctx context.Context, argv []string) error {
 		return end
 	}
 	if c.Once != nil {
-		return c.runOnce(ctx, &w, g, run)
+		return c.runOnce(ctx, &w, run)
 	}
-	return exitStatus(run(map[string]any{}).Status)
+	g, err := c.takeJobLocks(ctx, &w)
+	if err != nil {
+		return err
+	}
+	return exitStatus(run(g, map[string]any{}).Status)
+}
+
+func (c *runCommand) takeJobLocks(ctx context.Context, w *waiter) (*lockledger.Grant, error) {
+	g, err := c.take(w, string(c.Name), c.jobLocks())
+	if errors.Is(err, lockledger.ErrIDReused) {
+		err = c.askAsWorker(*w)
+	}
+	return g, cmp.Or(err, context.Cause(ctx))
 }
 
 // askAsWorker returns what a worker that takes the same locks is told of a used id. Both do unknown work

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"sync"
 
 	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/host/patient"
@@ -10,6 +11,9 @@ import (
 )
 
 // This file reads and saves the marks of a `run --once`. Package runmarks explains them.
+//
+// A frozen shard takes no new request, so a run that waits for the job's locks holds the marks of its start meanwhile.
+// The holder of those locks therefore never waits for such a mark: it gives the locks up, and starts again once the mark is free.
 
 var (
 	errMayHaveRun    = errors.New("an earlier run has started the job, and left no ending")
@@ -21,43 +25,86 @@ type marks struct {
 	client *lockledger.Client
 	id     verbatim
 	date   IssuedFlag
-	lock   *lockledger.Grant // the job's, under which a run reads and writes them
+	lock   *lockledger.Grant // the job's, under which a run writes them; nil while it waits
 
 	last    runmarks.Last
+	asked   int  // the number in the latest request
 	inDoubt bool // this run's start follows one that has no ending
-	// failure is the mark after this run's start. It is held from before that, so that a shard which fills or freezes meanwhile still takes it.
-	failure *lockledger.Grant
+	// next is the mark of this run's start, and failure the one after it. That is held from before the start, so that a shard which fills or freezes meanwhile still takes it.
+	next, failure *lockledger.Grant
 }
 
 func markName(id verbatim, n int) verbatim { return verbatim(runmarks.Name(string(id), n)) }
 
-// start saves the mark of a start, and reports whether there was an earlier one. If that has no ending, it needs again.
+// reserveDuring takes the marks of a start while wait runs, if they are free and the last is no start. A run
+// that has lost its locks waits for the mark after its start, so that one is left alone.
+func (m *marks) reserveDuring(ctx context.Context, wait func() error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var reserving sync.WaitGroup
+	reserving.Go(func() {
+		if m.takeBoth(ctx, false) != nil { // start meets that error again, if it lasts
+			m.release(ctx)
+		}
+	})
+	err := wait()
+	if err != nil {
+		cancel()
+	}
+	reserving.Wait()
+	return err
+}
+
+// takeBoth takes the two marks after the last. If that is a start, it needs again.
+func (m *marks) takeBoth(ctx context.Context, again bool) (err error) {
+	for m.failure == nil || m.failure.Remaining() == 0 || m.next.Remaining() == 0 {
+		m.release(ctx)
+		if m.next, err = m.takeNext(ctx); err != nil {
+			return err
+		} else if m.last.Started && !again {
+			return errMayHaveRun
+		}
+		// It is found saved only if a restore has left a hole, since one shard's archive ended before another's.
+		if m.failure, err = m.take(ctx, m.last.Number+2, m.client.TryAcquire); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// start saves the mark of a start, and reports whether there was an earlier one. It gives ErrBusy if another holds a mark.
 // It reads until waiting ends. The write has a context of its own, since giving up on it would leave the job in doubt.
 func (m *marks) start(waiting, writing context.Context, again bool) (repeat bool, err error) {
-	var start *lockledger.Grant
-	for m.failure == nil {
-		if start, err = m.takeNext(waiting); err != nil {
-			return false, err
-		} else if m.last.Started && !again {
-			return false, errMayHaveRun
-		}
-		if m.failure, err = m.take(waiting, m.last.Number+2); err != nil {
-			return false, err
-		} else if m.failure == nil { // a restore has left a hole, since one shard's archive ended before another's
-			_ = start.Release(waiting) // it goes back, however that ends
-		}
+	if err := m.takeBoth(waiting, again); err != nil {
+		return false, err
+	} else if m.lock.Remaining() == 0 {
+		return false, errLostUnstarted
 	}
 	n := m.last.Number + 1
 	m.inDoubt = m.last.Started
-	for start != nil { // a mark that is found saved is this run's own, since it has had the lock all along
-		if err = start.MarkDone(writing); !mustRetake(err) {
-			break
-		} else if start, err = m.take(writing, n); err != nil {
-			break
+	for m.next != nil { // a mark that is found saved is this run's own, since it has had the lock all along
+		if err = m.next.MarkDone(writing); !mustRetake(err) {
+			m.next = nil
+		} else {
+			m.next, err = m.take(writing, n, m.client.TryAcquire)
 		}
 	}
-	m.last = runmarks.Last{Number: n, Started: true}
+	if err == nil {
+		m.last = runmarks.Last{Number: n, Started: true}
+	}
 	return n > 1, err
+}
+
+// giveWay releases the job's locks, and waits until the mark that was busy is free or saved.
+func (m *marks) giveWay(ctx context.Context) error {
+	m.release(ctx)
+	_ = m.lock.Release(ctx) // it goes back, however that ends
+	m.lock = nil
+	g, err := m.take(ctx, m.asked, m.client.Acquire)
+	if g != nil {
+		_ = g.Release(ctx) // likewise
+	}
+	return err
 }
 
 // clear saves the mark of a failure after this run's start. If the lock is lost, it gets a new one from relock.
@@ -74,18 +121,20 @@ func (m *marks) clear(ctx context.Context, relock func() (*lockledger.Grant, err
 			return err
 		}
 		// A mark that is found saved is this run's own, or the start of a repeat, which must stay.
-		if m.failure, err = m.take(ctx, n); m.failure == nil && !errors.Is(err, errLostUnstarted) {
+		if m.failure, err = m.take(ctx, n, m.client.Acquire); m.failure == nil && !errors.Is(err, errLostUnstarted) {
 			return err
 		}
 	}
 }
 
-// release gives up the mark of a failure, for which the lock's next holder would wait. It does not wait itself.
+// release gives up the marks that are held. It does not wait for that.
 func (m *marks) release(ctx context.Context) {
-	if m.failure != nil {
-		go m.failure.Release(ctx) //nolint:errcheck // it goes back, however that ends
-		m.failure = nil
+	for _, g := range []*lockledger.Grant{m.next, m.failure} {
+		if g != nil {
+			go g.Release(ctx) //nolint:errcheck // it goes back, however that ends
+		}
 	}
+	m.next, m.failure = nil, nil
 }
 
 // takeNext takes the mark after the last.
@@ -94,37 +143,42 @@ func (m *marks) takeNext(ctx context.Context) (g *lockledger.Grant, err error) {
 		if g != nil {
 			_ = g.Release(ctx) // it goes back, however that ends
 		}
-		g, err = m.request(ctx, n)
+		g, err = m.request(ctx, n, m.client.TryAcquire)
 		return err
 	})
 	return g, err
 }
 
+// acquiring is Acquire or TryAcquire.
+type acquiring func(context.Context, ...lockledger.Lock) (*lockledger.Grant, error)
+
 // take returns a grant of the nth mark, or else notes that it is saved and returns nil.
-func (m *marks) take(ctx context.Context, n int) (*lockledger.Grant, error) {
-	g, err := m.request(ctx, n)
+func (m *marks) take(ctx context.Context, n int, acquire acquiring) (*lockledger.Grant, error) {
+	g, err := m.request(ctx, n, acquire)
 	if m.last.Note(n, err) {
 		return nil, nil
 	}
 	return g, err
 }
 
-// request asks for the nth mark. It fails if the job's lock is lost by then.
-func (m *marks) request(ctx context.Context, n int) (g *lockledger.Grant, err error) {
+// request asks for the nth mark. It fails if the job's lock has been had, and is lost by then.
+func (m *marks) request(ctx context.Context, n int, acquire acquiring) (g *lockledger.Grant, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	go func(lost <-chan struct{}) {
-		select {
-		case <-lost:
-			cancel()
-		case <-ctx.Done():
-		}
-	}(m.lock.Lost())
+	if m.asked = n; m.lock != nil {
+		go func(lost <-chan struct{}) {
+			select {
+			case <-lost:
+				cancel()
+			case <-ctx.Done():
+			}
+		}(m.lock.Lost())
+	}
 	err = patient.Insist(asRun(ctx), func(ctx context.Context) (err error) {
-		g, err = m.client.Acquire(ctx, m.date.dated(markName(m.id, n)))
+		g, err = acquire(ctx, m.date.dated(markName(m.id, n)))
 		return err
 	})
-	if m.lock.Remaining() == 0 {
+	if m.lock != nil && m.lock.Remaining() == 0 {
 		if g != nil {
 			_ = g.Release(ctx) // it goes back, however that ends
 		}

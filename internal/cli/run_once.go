@@ -11,6 +11,7 @@ import (
 	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/host/foreseen"
 	"github.com/lockledger/lockledger/internal/host/patient"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
 	"github.com/lockledger/lockledger/internal/tools/guard"
 )
 
@@ -30,12 +31,35 @@ func (c *runCommand) firstMarks() []string {
 	return withID(new(markName(*c.Once, 2)), withID(new(markName(*c.Once, 1)))...)
 }
 
-// runOnce runs the job between the mark of its start and the record of its end.
-func (c *runCommand) runOnce(ctx context.Context, w *waiter, g *lockledger.Grant, run func(env map[string]any) guard.End) error {
-	m := &marks{client: w.client, id: *c.Once, date: c.IssuedFlag, lock: g}
+// markStart takes the job's locks and saves the mark of its start. It reports whether there was an earlier one.
+func (c *runCommand) markStart(ctx context.Context, w *waiter, m *marks) (repeat bool, err error) {
 	patiently, stop := c.patiently(ctx)
 	defer stop()
-	repeat, err := m.start(w.ctx, patiently, c.Again)
+	for {
+		if m.lock, err = c.awaitTurn(ctx, w, m); err != nil {
+			return false, err
+		}
+		if repeat, err = m.start(w.ctx, patiently, c.Again); c.NoWait || !errors.Is(err, lockledger.ErrBusy) {
+			return repeat, c.explainUnmarked(w, err)
+		} else if err := m.giveWay(w.ctx); err != nil {
+			return false, c.explainUnmarked(w, err)
+		}
+	}
+}
+
+// awaitTurn waits for the job's locks.
+func (c *runCommand) awaitTurn(ctx context.Context, w *waiter, m *marks) (g *lockledger.Grant, err error) {
+	if c.NoWait || !wire.WaitingRunsHoldMarks.In(w.member.File.MaxRules()) {
+		return c.takeJobLocks(ctx, w)
+	}
+	err = m.reserveDuring(w.ctx, func() (err error) {
+		g, err = c.takeJobLocks(ctx, w)
+		return err
+	})
+	return g, err
+}
+
+func (c *runCommand) explainUnmarked(w *waiter, err error) error {
 	switch {
 	case errors.Is(err, errMayHaveRun):
 		c.report(fmt.Errorf("an earlier run started the job %q and left no ending, so it may have been done, and the command was not run. "+
@@ -47,12 +71,21 @@ func (c *runCommand) runOnce(ctx context.Context, w *waiter, g *lockledger.Grant
 	case err != nil:
 		return explain(w.ctx, string(c.Name), fmt.Errorf("the command was not run, since its start could not be marked: %w", err))
 	}
-	stop()
+	return nil
+}
+
+// runOnce runs the job between the mark of its start and the record of its end.
+func (c *runCommand) runOnce(ctx context.Context, w *waiter, run func(g *lockledger.Grant, env map[string]any) guard.End) error {
+	m := &marks{client: w.client, id: *c.Once, date: c.IssuedFlag}
+	repeat, err := c.markStart(ctx, w, m)
+	if err != nil {
+		return err
+	}
 	env := map[string]any{repeatVariable: ""}
 	if repeat {
 		env[repeatVariable] = 1
 	}
-	end := run(env)
+	end := run(m.lock, env)
 	switch {
 	case end.Status == 0:
 		return c.recordSuccess(ctx, m)

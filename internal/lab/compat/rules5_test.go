@@ -82,7 +82,7 @@ func checkRules5Runs(ctx context.Context, t *testing.T, c *lockledger.Client, di
 	if _, absent := os.Stat(ran); absent == nil || exit == nil || exit.ExitCode() != 71 {
 		t.Errorf("the killed run of %s again: %v", prefix, err)
 	}
-	for _, id := range []string{"killed"} {
+	for _, id := range []string{"killed", "signalled"} {
 		if err := c.CallOff(ctx, lockledger.Once(prefix+id)); !errors.Is(err, lockledger.ErrMayHaveRun) {
 			t.Errorf("the call-off of %s%s: %v", prefix, id, err)
 		}

@@ -199,4 +199,6 @@ const (
 	PeeksTimed Feature = 6
 	// DatedSends lets a record's send times follow the batch's date, which witnesses check, where log time is stale.
 	DatedSends Feature = 6
+	// WaitingRunsHoldMarks has a `run --once` hold its marks while it waits for its lock. A run of 0.6.0 would wait for those with the lock held, for ever.
+	WaitingRunsHoldMarks Feature = 6
 )
