@@ -91,6 +91,7 @@ func (c *Client) Statement(ctx context.Context, name string, from, to time.Time)
 //
 // A forgotten id can be used again, so it gives [ErrUnavailable] if the book has yet to reach the call, even for an old job.
 // If the book lacks log from after the last use that it has, it returns that use together with [ErrGap].
+// It gives [ErrMayHaveRun] for a job that a client of 0.6.0 has called off after `run --once` had started it.
 // A confined key may ask only for its own ids, and gets only the writes that it may read.
 func (c *Client) Job(ctx context.Context, id string) (job Job, _ error) {
 	err := c.readChanges(ctx, func(ctx context.Context) error {

@@ -11,6 +11,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/lockledger/lockledger/internal/base/durable"
+	"github.com/lockledger/lockledger/internal/host/bookclient"
 	"github.com/lockledger/lockledger/internal/protocol/books"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 )
@@ -51,6 +52,8 @@ func (c *jobCommand) Run(ctx context.Context) error {
 		return err
 	} else if len(jobs) == 0 {
 		return noSuchJob(string(c.ID), reach)
+	} else if err := bookclient.RefuteCallOff(ctx, source, jobs); err != nil {
+		return err
 	}
 	if c.JSON {
 		text := jsontext.Value(appendJobs(nil, jobs))

@@ -10,4 +10,6 @@
 
 **Tests.** `TestACallOffReadsTheMarksOfEarlierRuns` and `TestNobodyIsToldThatAStartedJobNeverRan` check the memo by what a repeat is told.
 
-**What is left.** An id is written once, so one that 0.6.0 has called off keeps that memo, and its proof says so. A new `call-off` of it gives the true answer, as does `job ID#run-1`.
+**Ids that 0.6.0 has called off** keep that memo, since an id is written once. So `job`, `Client.Job` and the agent look up the first mark of any job that is called off. If it is a start they give `ErrMayHaveRun`, and no proof. That costs a second lookup for such a job. `e2e/books_test.go` has the case.
+
+**What is left.** For such an id, `history`, `audit`, a proof that was saved earlier and a repeat's `ErrCalledOff` still give the memo. A new `call-off` gives the true answer.

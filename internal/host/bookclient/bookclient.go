@@ -104,6 +104,9 @@ func (c Client) WholeStatement(ctx context.Context, q books.Question, each func(
 // WholeJobs is Jobs, for a caller that wants the id's last use. If a gap may hide that, it returns the uses that it has with ErrGap.
 func (c Client) WholeJobs(ctx context.Context, id string) ([]books.Job, error) {
 	jobs, reach, err := c.Jobs(ctx, id, false)
+	if err == nil {
+		err = RefuteCallOff(ctx, c, jobs)
+	}
 	if err != nil {
 		return nil, err
 	}
