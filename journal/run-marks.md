@@ -45,6 +45,7 @@ The end of the sequence is found in doubling steps, since a job under cron can f
 
 - If the write of a start has an unknown outcome and the lock is lost too, `run` cannot tell its own mark from the next holder's. It exits with 76, and the next run may get 71 for a job that never started.
 - A dated job that is retried more than a retention after its start now always gets 66, since its mark is forgotten. Before, it did so only if the shard had forgotten some other id of that date.
+- A `run` that is killed between its mark and the command's start leaves 71 for a job that never ran. No order of the two closes that window. Saving the mark only once the guard is ready would narrow it to about a round, and is untried.
 
 ## What it costs, and how it was tried
 

@@ -9,9 +9,16 @@
 **Fix.** The guard says whether a job was cut off, and a job that was keeps its mark of a start. That is so if `run` had a signal to stop, if the command's status is from 129 to 192, or if a signal ended a process that had outlived its parent.
 A signal that comes before the command has started now keeps it from starting, and the mark is cleared.
 
-**Guessed wrongly.** A first trial took every status above 128 for a signal. But ssh and many others fail with 255 by themselves, and those retries would have stopped. It also missed the orphan, whose status reaches `run` as 70.
+**Guessed wrongly.** A first sketch took every status above 128 for a signal. But ssh and many others fail with 255 by themselves, and those retries would have stopped. It also missed the orphan, whose status reaches `run` as 70.
 
-**Tests.** Six rows of `TestAJobThatMayHaveRunWaitsForAPerson`, `TestARecordedJobDoesNotStartAfterASignal` and `TestNobodyIsToldThatAStartedJobNeverRan`.
+At first only a signal from before the guard's start kept the command from starting, and starting the guard is most of a short run. Then `run` got SIGTERM at a random moment, 80 times for each build, and a plain run followed. Every job paid exactly once.
+
+| the last look for a signal | second runs that gave 71 |
+|---|---|
+| before the guard starts | 40 |
+| once the guard is ready | 11 |
+
+**Tests.** Seven rows of `TestAJobThatMayHaveRunWaitsForAPerson`, `TestARecordedJobDoesNotStartAfterASignal` and `TestNobodyIsToldThatAStartedJobNeverRan`.
 
 **Cost.** A job that a shutdown interrupts waits for a person, or for `--again`. So does one that exits with such a status by itself.
 

@@ -44,10 +44,11 @@ func Hold(job Job) (End, error) {
 	if job.Recorded || anyGuardHidden() {
 		return holdWarily(job)
 	}
-	return hold(job)
+	return hold(job, nil)
 }
 
-func hold(job Job) (End, error) {
+// hold does not start the command if stops has a signal by the time that its guard is ready.
+func hold(job Job, stops <-chan os.Signal) (End, error) {
 	catchIn(job.Caught)
 	announced := catchAnnouncements()
 	f, err := startFamily(asGuard, job.Argv, job.Env, nil)
@@ -65,6 +66,10 @@ func hold(job Job) (End, error) {
 		return End{Status: Failed, Unstarted: true}, err
 	}
 	defer s.reap()
+	if len(stops) > 0 {
+		f.stop(0)
+		return End{Status: 128 + number(<-stops), Unstarted: true}, nil
+	}
 	last := readReports(f.link, job.Awaiting)
 	signals := make(chan received)
 	go s.sort(job.Caught, announced, signals)

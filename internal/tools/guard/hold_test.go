@@ -23,6 +23,15 @@ func TestARecordedJobDoesNotStartAfterASignal(t *testing.T) {
 	}
 }
 
+func TestASignalWhileTheGuardStartsKeepsTheCommandFromStarting(t *testing.T) {
+	stops := make(chan os.Signal, 1)
+	stops <- syscall.SIGTERM
+	end, err := hold(Job{Argv: []string{"/bin/true"}, Caught: make(chan os.Signal, Backlog), Remaining: func() time.Duration { return time.Minute }, Grace: time.Second}, stops)
+	if want := (End{Status: 128 + int(syscall.SIGTERM), Unstarted: true}); end != want || err != nil {
+		t.Errorf("it ended as %+v: %v", end, err)
+	}
+}
+
 func TestASignalFromBeforeTheStartIsPassedOn(t *testing.T) {
 	caught := make(chan os.Signal, Backlog)
 	caught <- syscall.SIGTERM

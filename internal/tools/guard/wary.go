@@ -20,7 +20,7 @@ func holdWarily(job Job) (End, error) {
 	if len(job.Caught) > 0 {
 		return End{Status: 128 + number(<-job.Caught), Unstarted: true}, nil
 	}
-	end, err := hold(job)
+	end, err := hold(job, stops)
 	if settle(func() bool { return job.Remaining() <= 0 }); len(stops) == 0 || end.Unstarted {
 		return end, err
 	}
