@@ -8,7 +8,7 @@
 
 **Fix.** A job and a statement now work out their reach in the same code, under [the one rule](../whole-answers.md). While the id's pin is open, the answer needs every other shard's log, unbroken from the pin to the question, with no decision in it.
 
-**Test.** `TestEachWayOfAskingGivesAllThatWasAcknowledgedOrRefuses`, in which a worker dies after its decision.
+**Test.** `TestEachWayOfAskingGivesAllThatWasAcknowledgedOrRefuses`, in which a worker dies after its decision, and `TestAnOpenPinNeedsAllOfItsHomesLog`.
 
 **Cost.** `Job` gives `ErrUnavailable` until the id's shard has the write. If the worker has died, that can take its lease.
 

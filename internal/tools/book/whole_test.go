@@ -247,3 +247,31 @@ func TestLogAfterTheBookIsReplayedOnlyIfItIsFromBeforeTheQuestion(t *testing.T) 
 		}
 	}
 }
+
+func TestAnOpenPinNeedsAllOfItsHomesLog(t *testing.T) {
+	t.Parallel()
+	b := newBank(t)
+	id, payee := b.name(wire.OncePrefix, 1)[1:], b.name("acct/", 1)
+	b.decide(id, b.name("acct/", 0), payee)
+	decision, q := b.logs[0].Ledger.Tip().Index, books.Question{Name: payee, Period: books.Period{To: b.now + 1}}
+	for range 4 {
+		b.idle()
+	}
+	a := b.grow()
+	home := shelfOf(a, 0)
+	volumes, _, err := home.list()
+	check(t, err)
+	// First the home's book has a hole there, and then it ends there.
+	for _, v := range slices.DeleteFunc(volumes, func(v spine) bool { return v.Last < decision }) {
+		check(t, os.Remove(home.path(v)))
+		r := &Reader{Archive: a, OnlyBook: true, horizons: b.horizons()}
+		_, _, reach, err := statement(t, r, q)
+		check(t, err)
+		jobs, ofJob, err := r.Jobs(t.Context(), id, false)
+		check(t, err)
+		_, whole := reach.Covers(q.Period)
+		if _, denied := ofJob.CoversJobs(jobs); whole || denied {
+			t.Errorf("without the home's batches up to %d, a statement reaches %+v, and a job %+v", v.Last, reach, ofJob)
+		}
+	}
+}
