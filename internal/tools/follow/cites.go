@@ -87,10 +87,8 @@ func (t *tracks) ruleOut(ctx context.Context, vouchers []Vouchers) error {
 			if t.liars[need.Session] {
 				continue
 			}
-			if at == k.start && vouchers != nil {
-				if _, sure := vouchers[need.Shard].horizon(t.file); sure {
-					continue // the backup has found it false
-				}
+			if at == k.start && vouchers != nil && !t.unsure(vouchers[need.Shard]) {
+				continue // the backup has found it false
 			}
 			if other, ok := latest[need.Shard]; !ok || at > k.cites[other] {
 				latest[need.Shard] = need
@@ -108,18 +106,28 @@ func (t *tracks) ruleOut(ctx context.Context, vouchers []Vouchers) error {
 	return nil
 }
 
-// checkStates refuses a cut that starts from one shard's saved state, if another shard ends so long before it that the state may have forgotten its cites.
-// A backup's vouchers rule that out, and so does a moment, which every state is before.
-func (t *tracks) checkStates() error {
+// checkStates looks for a shard that ends so long before another's first state that this may have forgotten its cites.
+// It refuses such a cut, unless the states are a salvage's, for which it returns doubts. A moment is after every state.
+func (t *tracks) checkStates(vouchers []Vouchers) (doubts []string, _ error) {
+	latest := slices.MaxFunc(t.all, func(a, b *track) int { return cmp.Compare(a.baseTime, b.baseTime) })
 	for _, k := range t.all {
-		for _, short := range t.all {
-			if end := max(short.baseTime, nanos(short.last.Latest)); t.target.Until.IsZero() && k.baseTime-end > int64(maxStale) {
-				return fmt.Errorf("a transfer might be half there: shard %d ends at %s, and the archive has shard %d only from %s on; give an older copy of the archive, or restore from a backup",
-					short.shard, stamp(end), k.shard, stamp(k.baseTime))
-			}
+		end := max(k.baseTime, nanos(k.last.Latest))
+		switch early := time.Duration(latest.baseTime - end); {
+		case early <= maxStale || !t.target.Until.IsZero() || vouchers != nil && vouchers[k.shard].current(t.file):
+		case slices.ContainsFunc(vouchers, t.unsure):
+			doubts = append(doubts, endsEarly(k.shard, early))
+		default:
+			return nil, fmt.Errorf("a transfer might be half there: shard %d ends at %s, and shard %d starts only at %s; give an older copy of the archive, or an older backup",
+				k.shard, stamp(end), latest.shard, stamp(latest.baseTime))
 		}
 	}
-	return nil
+	return doubts, nil
+}
+
+// unsure reports whether a shard's log may have gone on beyond a backup, as in a salvage.
+func (t *tracks) unsure(vouchers Vouchers) bool {
+	_, sure := vouchers.horizon(t.file)
+	return !sure
 }
 
 // lastCited returns the last batch of another shard, from one on, that a shard's archive truly cites, or zero.

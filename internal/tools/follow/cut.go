@@ -113,6 +113,10 @@ func (c *Cut) doubt(need ledger.Need) string {
 	return fmt.Sprintf("the last transfers %s depend on shard %d up to batch %d, which is lost", whose, need.Shard, need.Index)
 }
 
+func endsEarly(shard uint16, by time.Duration) string {
+	return fmt.Sprintf("shard %d ends %v before another, which may have forgotten transfers that depend on its lost batches", shard, by.Round(time.Second))
+}
+
 // NewCut makes a cut of ledgers that stand at the End of their vouchers, whose signatures
 // have been checked. It completes the transfers that are under way.
 func NewCut(file *cluster.File, ledgers []*ledger.Ledger, vouchers []Vouchers, denials ...wire.Voucher) (*Cut, error) {
@@ -132,7 +136,7 @@ func NewCut(file *cluster.File, ledgers []*ledger.Ledger, vouchers []Vouchers, d
 	}
 	for shard, l := range ledgers {
 		if early := time.Duration(latest - l.Time()); !h.current[shard] && early > maxStale {
-			doubts = append(doubts, fmt.Sprintf("shard %d ends %v before another, which may have forgotten transfers that depend on its lost batches", shard, early.Round(time.Second)))
+			doubts = append(doubts, endsEarly(uint16(shard), early))
 		}
 	}
 	if c.Salvaged, c.Doubts = h.salvaged(), doubts; certified != 0 {

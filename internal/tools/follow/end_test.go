@@ -167,8 +167,13 @@ func TestAStateFromAfterAnotherShardsEndHidesNoHalfOfATransfer(t *testing.T) {
 			defer r.Close()
 			return []*ledger.Ledger{r.Ledger, ledger.New(a.File, 1)}, r.To(state)
 		}
+		logs := func(shard uint16, after uint64) (follow.Source, error) { return a.stretches[shard].After(after), nil }
+		salvage := []follow.Vouchers{atTip(a.Disks[0].Ledger, 2), atTip(ledger.New(a.File, 1), 1)}
+		if cut, err := follow.Reach(t.Context(), a.File, load, salvage, logs, a.end()); later > time.Minute && (err != nil || !cut.Salvaged || len(cut.Doubts) != 1) {
+			t.Errorf("from a salvage, the cut is %+v (%v)", cut, err)
+		}
 		for _, target := range []follow.Target{a.end(), a.cutAt(len(a.stretches[0]), len(short))} {
-			cut, err := follow.Reach(t.Context(), a.File, load, nil, func(shard uint16, after uint64) (follow.Source, error) { return a.stretches[shard].After(after), nil }, target)
+			cut, err := follow.Reach(t.Context(), a.File, load, nil, logs, target)
 			if err == nil {
 				t.Errorf("from a state that is %v later, the cut has %q", later, a.Values(cut))
 			} else if !strings.Contains(err.Error(), "might be half there") {

@@ -76,9 +76,6 @@ func Reach(ctx context.Context, file *cluster.File, load Load, vouchers []Vouche
 	if err == nil {
 		err = t.lookBeyond(ctx)
 	}
-	if err == nil && vouchers == nil {
-		err = t.checkStates()
-	}
 	if refusal, ok := errors.AsType[*Refusal](err); ok {
 		refusal.Sides, err = t.cutsBefore(ctx, false, refusal.batches...)
 		return nil, errors.Join(refusal, err)
@@ -293,11 +290,16 @@ func (t *tracks) lookBeyond(ctx context.Context) error {
 
 // finish completes the transfers that are under way, and says where each shard ends.
 func (t *tracks) finish(ctx context.Context, ledgers []*ledger.Ledger, vouchers []Vouchers) (*Cut, error) {
-	c := &Cut{Ledgers: ledgers, Vouchers: vouchers}
+	doubts, err := t.checkStates(vouchers)
+	if err != nil {
+		return nil, err
+	}
+	c := &Cut{Ledgers: ledgers, Vouchers: vouchers, Doubts: doubts, Salvaged: len(doubts) > 0}
 	c.ID = c.Name()
 	for _, k := range t.all {
 		tip := k.Ledger.Tip()
 		c.Batches = append(c.Batches, tip.Index)
+		c.Salvaged = c.Salvaged || vouchers != nil && tip.Index == k.start && t.unsure(vouchers[k.shard])
 		if k.edge.Batch = tip.Index; t.ends != nil {
 			k.edge.End = &t.ends[k.shard]
 		}
