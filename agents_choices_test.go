@@ -106,9 +106,10 @@ func anyRequest(r *rand.Rand, call *wire.Op, claims []wire.Claim) *session.Reque
 	plan := adding(q.Op.Claims, pick[uint64](r, 1, 1, 2))
 	plan.Memo = pick(r, plan.Memo, plan.Memo, adding(claims, 2).Memo, wire.CallOff, wire.Unclear, wire.Memo{}, wire.NewMemo(claims, wire.UnknownChanges(claims)))
 	asks := pick(r, call.Job, plan.Memo.OfApply())
-	if q.Op.Verb == wire.Look {
+	switch q.Op.Verb {
+	case wire.Look:
 		q.Op = session.OpOf(wire.Op{Verb: wire.Look, Claims: claims[:1], Job: asks})
-	} else if q.Op.Verb == wire.Apply {
+	case wire.Apply:
 		if form := r.IntN(3); form == 0 {
 			plan.Post = &wire.Post{Home: wire.Ref{Op: 1}, Legs: wire.Legs{{Pin: wire.Ref{Shard: 1, Op: 1}}}}
 		} else if form == 1 && wire.IDs(q.Op.Claims) == 1 {
@@ -130,7 +131,8 @@ func (c *chooser) gather(r *rand.Rand, call *wire.Op, claims []wire.Claim) (item
 	for range 1 + r.IntN(5) {
 		made = append(made, anyRequest(r, call, claims))
 		c.submit(made[len(made)-1])
-		<-c.submit(&session.Request{Op: session.OpOf(wire.Op{Verb: wire.Look, Claims: claims[:1]})}) // which is answered after it, and never waits
+		look := &session.Request{Op: session.OpOf(wire.Op{Verb: wire.Look, Claims: claims[:1]})}
+		<-c.submit(look) //nolint:errcheck // it is answered after that request, and never waits
 	}
 	for _, q := range made {
 		c.do(func() { c.session.Release(q) })

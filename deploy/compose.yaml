@@ -54,6 +54,7 @@ services:
   archive:
     <<: *node
     profiles: [archive]
+    # For statements and claims, add --book, --reply-time and --listen: see docs/books.md.
     command: [archive, --profile, /node/profile, --dir, /node/log, --admin, "127.0.0.1:9402"]
     volumes:
       - {type: bind, source: /var/lib/lockledger/archive, target: /node}

@@ -214,3 +214,23 @@ func command(ctx context.Context, t *testing.T, args ...string) {
 		t.Fatalf("%v: %s", err, out)
 	}
 }
+
+func TestTheManualSaysWhatToDoAboutEachAlert(t *testing.T) {
+	var texts []string
+	for _, path := range []string{"deploy/alerts.yml", "docs/operations.md", "docs/agent.md"} {
+		text, err := os.ReadFile("../../../" + path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		texts = append(texts, string(text))
+	}
+	alerts := regexp.MustCompile(`alert: (\w+)`).FindAllStringSubmatch(texts[0], -1)
+	if len(alerts) == 0 {
+		t.Error("there are none")
+	}
+	for _, alert := range alerts {
+		if !strings.Contains(texts[1]+texts[2], "`"+alert[1]+"`") {
+			t.Errorf("it lacks %s", alert[1])
+		}
+	}
+}

@@ -117,4 +117,4 @@ func placeOf(d *Delivery, parts []*Part, opener Opener) Place {
 
 // MayBeLater reports whether the certificate can be from long after the part, which is then in the header's batch or any earlier one.
 // Whoever holds a proof can add hops to it, so they date nothing.
-func (p *Place) MayBeLater() bool { return len(p.Later) > 0 || p.Certificate.Epoch != p.Header.Epoch }
+func (s *Place) MayBeLater() bool { return len(s.Later) > 0 || s.Certificate.Epoch != s.Header.Epoch }

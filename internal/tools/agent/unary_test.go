@@ -11,7 +11,7 @@ import (
 // The handler then finds both the answer and the end of its context, and goes by either.
 func TestACallThatIsAnsweredAsItsCallerHangsUpIsNotRunAgain(t *testing.T) {
 	u := new(unary)
-	u.table.caller, u.calls = u, map[uint32]*call{}
+	u.caller, u.calls = u, map[uint32]*call{}
 	for range 64 {
 		u.mu.Lock()
 		c := &call{Call: stream.Call{Kind: stream.Renew}, waiter: new(waiter)}
