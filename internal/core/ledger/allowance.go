@@ -160,7 +160,7 @@ func (l *Ledger) outgrows(s *session, op *wire.Op, hashes []hashed) bool {
 	// A key's waiters and dead workers must not stop its small requests for other records: those may be what they wait for.
 	// Its last large request may have passed the share by itself, so that is left out.
 	last := min(s.quota.bulk, l.mostRecords()) * (perTicket + undoPerTicket)
-	if len(op.Claims) <= fewRecords && within(pool, all-last, (own-last)/2) && l.unqueued(op.Claims, hashes) {
+	if len(op.Claims) <= fewRecords && within(pool, all-last, (own-last)/2) && (l.passesWaiters(op) || l.unqueued(op.Claims, hashes)) {
 		return false
 	}
 	// One large request can take all of a small pool. That must not stop other keys' small ones.

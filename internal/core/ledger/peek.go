@@ -34,6 +34,17 @@ func (l *Ledger) sight(s *session, op *wire.Op) wire.Answer {
 	return 0
 }
 
+// passesWaiters reports whether an operation is let in whatever room its session's waiters have taken. They may wait for a holder, and a peek must not.
+func (l *Ledger) passesWaiters(op *wire.Op) bool {
+	return op.Verb == wire.Peek && l.has(wire.PeeksPassWaiters)
+}
+
+// leavesUnread is overloaded for such an operation: its session or its key has too many bytes on their way.
+func (l *Ledger) leavesUnread(s *session) bool {
+	l.noteWeighed(s)
+	return s.dropped || s.toRead() > maxBacklog || l.unread(&s.quota.usage) > l.work.limits.Bytes
+}
+
 // homeOf returns the request in another shard that may already have decided to write a record, or nil.
 func (l *Ledger) homeOf(r *record) *wire.Ref {
 	if r == nil || r.queue == 0 || l.isLone(r) {

@@ -84,3 +84,19 @@ func TestASessionThatReadsNoSightsIsRefusedMore(t *testing.T) {
 		t.Fatalf("the answers are %d and %d", items[0].Answer, items[len(items)/2].Answer)
 	}
 }
+
+func TestAPeekIsNotRefusedForItsSessionsWaiters(t *testing.T) {
+	for rules, want := range map[uint16]wire.Answer{5: wire.Overloaded, wire.Rules: wire.Sighted} {
+		l := lt.NewUnder(t, cluster.Generate(1, 3, 1, 1), 0, rules)
+		holder, busy := l.Worker(1), l.Worker(2)
+		l.Stamp(holder.Frame(lt.Acquire(1, lock.Exclusive, "a"), lt.Commit(1, string(make([]byte, wire.MaxValue))), lt.Acquire(2, lock.Exclusive, "a")))
+		var jobs []wire.Op
+		for op := range uint64(300) {
+			jobs = append(jobs, lt.Add(op+1, l.Ledger.Tip().Index, "a"))
+		}
+		stampRead(l, busy, jobs...)
+		if get, peek := stampRead(l, busy, lt.Get(1000, "b")), stampRead(l, busy, peekAt("a")); get != wire.Overloaded || peek != want {
+			t.Errorf("under rules %d, a Get is answered %d and a peek %d", rules, get, peek)
+		}
+	}
+}

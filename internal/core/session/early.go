@@ -31,6 +31,7 @@ type Early struct {
 	offer   []Record // a claim has a Ticket once a receipt has shown its grant
 	basis   sig.Hash // of the offer that has been made
 	trailed bool     // see trailEarlyCommits
+	listed  bool     // see distinct
 }
 
 // wanting is about a session's requests that want a receipt.
@@ -82,7 +83,20 @@ func (s *Session) runEarly(parts []*wire.Part) {
 			}
 		}
 	}
-	s.offer(shown)
+	s.offer(distinct(shown))
+}
+
+// distinct drops the repeats from a list with a request for each of its claims. To complete an offer walks them all.
+func distinct(requests []*Request) []*Request {
+	requests = slices.DeleteFunc(requests, func(r *Request) (repeat bool) {
+		e := r.early()
+		repeat, e.listed = e.listed, true
+		return repeat
+	})
+	for _, r := range requests {
+		r.early().listed = false
+	}
+	return requests
 }
 
 // offered keeps a record's floor too, since an absent one's version is made from that.

@@ -50,10 +50,9 @@ func (s *Session) passOn(r *Request, writes []wire.Write) (next []*Request) {
 		} else if written {
 			rec.Version, rec.Value = rec.Version+1, valueOf(writes[at].Content(claim.Name))
 		}
-		if w.request.early().offer[w.claim] = rec; w.request.completeOffer() {
-			next = append(next, w.request)
-		}
+		w.request.early().offer[w.claim], next = rec, append(next, w.request)
 	}
+	next = slices.DeleteFunc(distinct(next), func(n *Request) bool { return !n.completeOffer() })
 	for _, n := range next {
 		n.awaited = n.awaited || r.awaited
 	}

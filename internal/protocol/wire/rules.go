@@ -195,6 +195,8 @@ const (
 	AnyKeyProbes Feature = 6
 	// PeeksInReceipts has a write's receipt show the peeks that were ahead of it. Witnesses also count on the leader to ask about peeks (package clearance).
 	PeeksInReceipts Feature = 6
+	// PeeksPassWaiters refuses a peek for replies that are unread, and no longer for its session's or its key's tickets.
+	PeeksPassWaiters Feature = 6
 	// PeeksTimed has audits and claims count peeks as reads. Earlier logs give the counts that they always have.
 	PeeksTimed Feature = 6
 	// DatedSends lets a record's send times follow the batch's date, which witnesses check, where log time is stale.
