@@ -120,7 +120,7 @@ func TestARunThatAwaitsItsLockGoesOnInAFreeze(t *testing.T) {
 	}
 }
 
-// Any of them may get the marks, and another the lock.
+// Any of them may get the marks, and another the lock. Without a timeout, a run would take a starved cluster for one that is down.
 func TestRunsThatRaceForOneJobDoItOnce(t *testing.T) {
 	lengthy.Test(t)
 	r := newRunbook(t, "--shards", "2", "--coordinators", "1")
@@ -129,14 +129,17 @@ func TestRunsThatRaceForOneJobDoItOnce(t *testing.T) {
 		holder := acquire(r.ctx, t, open(r.ctx, t, r.profile()), lockledger.Exclusive(name))
 		var runs []*exec.Cmd
 		for i := range 4 {
-			runs = append(runs, r.start(fmt.Sprintf("run --profile @worker --lease 1m --once %s %s -- echo paid", id, name), fmt.Sprint(id, "-", i)))
+			runs = append(runs, r.start(fmt.Sprintf("run --profile @worker --lease 1m --timeout %v --once %s %s -- echo paid", patience, id, name), fmt.Sprint(id, "-", i)))
 		}
 		time.Sleep(time.Duration(n) * 50 * time.Millisecond)
 		_ = holder.Release(r.ctx) // or a busy machine has ended it
 		paid := 0
 		for i, run := range runs {
-			must(t, run.Wait())
-			paid += strings.Count(read(t, r.path(fmt.Sprint(id, "-", i))), "paid\n")
+			err := run.Wait()
+			said := read(t, r.path(fmt.Sprint(id, "-", i)))
+			if paid += strings.Count(said, "paid\n"); err != nil {
+				t.Errorf("%v: %s", err, said)
+			}
 		}
 		if paid != 1 {
 			t.Errorf("%s was paid %d times", id, paid)
