@@ -23,7 +23,7 @@ func init() {
 		summary: "Let workers in any language share a few sessions: over a stream, gRPC or HTTP/JSON.",
 		detail: "Local callers act with the profile's key, so the socket is open to this user alone, and --listen needs a token. " +
 			"With --serve, each caller shows a certificate of its own, and is held to that. " +
-			"It prints a line that starts with \"ready\". On SIGTERM it refuses new requests and renewals, and lets holders finish first.",
+			"It prints a line that starts with \"ready\". On SIGTERM it sends its callers away, and lets holders and writes under way finish first.",
 		example: "lockledger agent --profile cluster/worker\n" +
 			"curl --unix-socket cluster/worker/agent.sock http://agent/lockledger.v1.Agent/Get \\\n" +
 			"  --json '{\"names\": [\"acct/1\"], \"text\": true}'",
@@ -42,7 +42,7 @@ type agentCommand struct {
 	Lease     time.Duration `default:"5s" help:"How long locks outlast an agent that is dead or cut off, unless a caller asks for longer: 1s to 5m."`
 	MaxGrants *int          `placeholder:"25000" help:"Grants that may be open or waited for at once (default: 25000, or 100000 with --serve). As many again are admitted beside calls that wait for a failed shard."`
 	MaxAge    time.Duration `default:"10m" help:"The longest that a grant lasts, however often it is renewed, unless its caller names an age."`
-	Drain     time.Duration `placeholder:"30s" help:"After SIGTERM, go on renewing grants for up to this long, so that long jobs can finish."`
+	Drain     time.Duration `default:"30s" help:"After SIGTERM, go on renewing grants for up to this long, so that long jobs can finish."`
 }
 
 func (c *agentCommand) maxGrants() int {

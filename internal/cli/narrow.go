@@ -31,7 +31,10 @@ func (c *revokeCommand) narrow(ctx context.Context, operator *cluster.Member) er
 	if err != nil {
 		return err
 	}
-	return handIn(ctx, operator, credential)
+	if err := handIn(ctx, operator, credential); err != nil {
+		return err
+	}
+	return order.AwaitAgents(ctx)
 }
 
 // narrowing is a certificate that may allow less than an earlier one.
@@ -51,16 +54,20 @@ func newCourier(f *cluster.File, owner sig.Signer) *cluster.Member {
 
 // deliver fails nothing, since the certificate in dir is good, and the owner may well be offline.
 func (n *narrowing) deliver(ctx context.Context, dir string) {
-	ctx, cancel := context.WithTimeout(ctx, handInWithin)
+	inTime, cancel := context.WithTimeout(ctx, handInWithin)
 	defer cancel()
 	wider := "Any earlier certificate that gives this key more does so until it expires"
 	if !n.until.IsZero() {
 		wider = "An earlier certificate gives this key more until " + n.until.Format(time.RFC3339)
 	}
-	switch err := handIn(ctx, ask.CatchUp(ctx, n.courier), n.Credential); {
+	switch err := handIn(inTime, ask.CatchUp(inTime, n.courier), n.Credential); {
 	case errors.Is(err, order.ErrSuperseded):
 		fmt.Fprintf(stderr, "But %v.\n", err)
 	case err != nil:
 		fmt.Fprintf(stderr, "Not every shard could be told from here.\n%s, or until an operator runs: lockledger revoke --profile DIR %s\n", wider, filepath.Join(dir, cluster.CertificateName))
+	case !n.until.IsZero(): // first certificates and plain renewals come by the thousand, and take nothing away
+		if err := order.AwaitAgents(ctx); err != nil {
+			fmt.Fprintf(stderr, "But %v.\n", err)
+		}
 	}
 }

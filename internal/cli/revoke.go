@@ -19,6 +19,7 @@ func init() {
 		name: "revoke", group: groupDeploy, order: 40, flags: &revokeCommand{},
 		summary: "Bar a client's or a coordinator's key for good.",
 		detail: "The owner signs an order, offline. An operator then submits it to the running cluster. " +
+			"It returns once no agent serves that key either, which takes 3 s. " +
 			"A revoked client loses its locks when its lease has run out, and a revoked coordinator stops leading at once. " +
 			"Proofs and evidence from before still verify.\n\n" +
 			"Given a client's cert.pem in place of an order, it takes from that key whatever only its earlier certificates allow.",
@@ -91,6 +92,11 @@ func (c *revokeCommand) submit(ctx context.Context) error {
 	}
 	if err := order.Revoke(ctx, member, revocation); err != nil {
 		return err
+	}
+	if _, isNode := member.File.Node(revocation.Key); !isNode {
+		if err := order.AwaitAgents(ctx); err != nil {
+			return err
+		}
 	}
 	fmt.Fprintf(stdout, "Revoked %s in every shard.\n", describeKey(member.File, revocation.Key))
 	return nil

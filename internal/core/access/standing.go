@@ -3,6 +3,7 @@ package access
 import (
 	"errors"
 	"math"
+	"time"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/base/sig"
@@ -16,6 +17,8 @@ const (
 	KeysTopic = "keys"
 	// MaxKeys keeps it under a millisecond of a witness's turn.
 	MaxKeys = 256
+	// AnswerLasts is how long an agent serves a key after it has asked, and so how long a revocation waits for the agents.
+	AnswerLasts = 3 * time.Second
 )
 
 // Certified is what a key's certificate gives it.

@@ -79,7 +79,9 @@ func (t *Trail) note(r *Request, it Certified) {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if n := slices.IndexFunc(t.requests, func(e trailed) bool { return e.request == r }); n >= 0 {
+	n := slices.IndexFunc(t.requests, func(e trailed) bool { return e.request == r })
+	// A commit that has to wait for room is tried again under the same tag, and a worker goes by the first echo that it is shown.
+	if waits := it.Answer == wire.Echoed && it.Echo().Answer == wire.Overloaded; n >= 0 && (!waits || !t.requests[n].echoed) {
 		t.items = append(t.items, trailedItem{it.Source, n})
 		t.requests[n].echoed = t.requests[n].echoed || tagged
 	}

@@ -9,6 +9,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/lockledger/lockledger/internal/host/eager"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -33,6 +34,7 @@ type Link struct {
 	done     chan struct{}
 	maxCalls int
 	eager    *eager.Socket // if it is set, a write never waits
+	heard    atomic.Bool
 
 	mu        sync.Mutex
 	last      uint32
@@ -72,6 +74,9 @@ func Open(ctx context.Context, conn net.Conn, token string) (*Link, error) {
 
 // MaxCalls is how many calls and grants the agent takes at once.
 func (l *Link) MaxCalls() int { return l.maxCalls }
+
+// Heard reports whether any byte has come since it was last called.
+func (l *Link) Heard() bool { return l.heard.Swap(false) }
 
 // Stopping is closed once the agent takes no new calls.
 func (l *Link) Stopping() <-chan struct{} { return l.stopping }
@@ -200,6 +205,7 @@ func (l *Link) read() {
 			err = l.receive(m, answer)
 		} else if err == nil {
 			err = in.Fill()
+			l.heard.Store(true)
 		}
 		if err != nil {
 			l.end(err)

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"strings"
+	"time"
 )
 
 // Guests accepts TLS links that belong to no core, such as an agent's. Their handshakes are bounded as a node's are.
@@ -18,9 +19,12 @@ type Guests struct {
 	Failed func(error)
 }
 
+// guestDeadAfter is longer than any hold at an agent, whose grants end with their link.
+const guestDeadAfter = 70 * time.Second
+
 // ListenForGuests opens a socket whose links end when their peers vanish.
 func ListenForGuests(ctx context.Context, address string) (net.Listener, error) {
-	return listen(ctx, address)
+	return listenWith(ctx, address, guestDeadAfter)
 }
 
 // RefusesGuest reports whether a dial has failed for the dialler's certificate. A server with too many handshakes sends an alert too.

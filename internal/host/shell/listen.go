@@ -78,7 +78,14 @@ func (s *Shell) ListenOn(address string) error {
 }
 
 func listen(ctx context.Context, address string) (net.Listener, error) {
-	config := net.ListenConfig{KeepAliveConfig: keepAlive, Control: dropAfter(deadAfter)}
+	return listenWith(ctx, address, deadAfter)
+}
+
+// listenWith opens a socket whose links end after so long a silence.
+func listenWith(ctx context.Context, address string, silence time.Duration) (net.Listener, error) {
+	probes := keepAlive
+	probes.Count = int((silence - probes.Idle) / probes.Interval)
+	config := net.ListenConfig{KeepAliveConfig: probes, Control: dropAfter(silence)}
 	config.SetMultipathTCP(false) // the option that dropAfter sets is one of plain TCP
 	return config.Listen(ctx, "tcp", address)
 }

@@ -16,9 +16,8 @@ const (
 	rereadLasting = 30 * time.Second
 )
 
-// rereadAfter need not hurry for wider prefixes, since a client looks for those itself before it refuses a call.
-func (s *Shell) rereadAfter() time.Duration {
-	m := s.member
+// RereadAfter is how often a running member reads its profile. It need not hurry for wider prefixes, since a client looks for those itself before it refuses a call.
+func RereadAfter(m *cluster.Member) time.Duration {
 	if m.Rights().Expires() != 0 || m.Credential.Role == cluster.Gateway || len(m.Newest().File.Issuers) > 0 {
 		return RereadCertificate
 	}
@@ -43,7 +42,7 @@ const BadCertificate = "lockledger: cannot take up the profile's new certificate
 func (s *Shell) watchCertificate() {
 	known, failures := s.member.Renewed(), 0
 	for soon := false; ; {
-		wait := s.rereadAfter()
+		wait := RereadAfter(s.member)
 		if soon { // a session tells its member of a file only after its shell
 			wait = RereadCertificate
 		}

@@ -50,12 +50,13 @@ type Agents struct {
 	// ReturnAfter is about how often the worker tries the agents that it likes better.
 	ReturnAfter time.Duration
 
-	open      context.Context // ends with Close
-	end       context.CancelFunc
-	current   atomic.Pointer[conn]
-	sessions  []atomic.Uint64                     // the short id of the last that has answered in each shard
-	checked   atomic.Pointer[verify.Certificates] // nil until two calls have been under way at once
-	following *semaphore.Weighted                 // lets one call fetch a hand-over for all that need it
+	open        context.Context // ends with Close
+	end         context.CancelFunc
+	current     atomic.Pointer[conn]
+	sessions    []atomic.Uint64                     // the short id of the last that has answered in each shard
+	checked     atomic.Pointer[verify.Certificates] // nil until two calls have been under way at once
+	certificate certificate
+	following   *semaphore.Weighted // lets one call fetch a hand-over for all that need it
 
 	mu       sync.Mutex
 	conns    map[*conn]bool
@@ -72,6 +73,7 @@ func Open(ctx context.Context, config Config) (*Agents, error) {
 	a.Addresses, a.shunned = slices.Clone(a.Addresses), make([]time.Duration, len(a.Addresses))
 	rand.Shuffle(len(a.Addresses), func(i, j int) { a.Addresses[i], a.Addresses[j] = a.Addresses[j], a.Addresses[i] })
 	a.open, a.end = context.WithCancel(context.Background())
+	a.certificate.member = a.Member
 	if _, err := a.conn(ctx); err != nil {
 		a.Close(0)
 		return nil, err
@@ -180,7 +182,10 @@ func (a *Agents) inTurn(first int) []int {
 func (a *Agents) dialRound(order []int) (*conn, error) {
 	ctx, cancel := context.WithTimeout(a.open, dialWithin)
 	defer cancel()
-	_ = a.Member.Refresh() // a certificate that is of no use leaves the last in force
+	select {
+	case <-a.certificate.reread():
+	case <-time.After(dialNextAfter): // a profile that hangs leaves the last certificate in force
+	}
 	type outcome struct {
 		*conn
 		err error
@@ -240,8 +245,9 @@ func (a *Agents) Stalled() bool {
 // Session returns the short id of the agent's session that has last answered in a shard, or zero.
 func (a *Agents) Session(shard uint16) wire.ShortID { return wire.ShortID(a.sessions[shard].Load()) }
 
-// Close releases every grant and gives up every call but the commits. It waits so long for their answers.
+// Close releases every grant and gives up every call but the writes. It waits so long for their answers.
 func (a *Agents) Close(within time.Duration) {
+	a.certificate.stop()
 	a.mu.Lock()
 	a.end()
 	var conns []*conn

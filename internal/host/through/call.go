@@ -31,6 +31,7 @@ type call struct {
 	stream.Call
 	conn     *conn
 	sentAt   time.Duration // of a request, by shell.Now
+	bytes    int64         // that it has of its stream's, until it is answered
 	answered chan struct{}
 	answer   stream.Answer // once it is answered,
 	err      error         // or the stream has ended
@@ -57,7 +58,7 @@ func (c *conn) send(ctx context.Context, k *call) error {
 	if k.takesRoom() {
 		if err := c.admit(ctx); err != nil {
 			return err
-		} else if err := c.takeRoom(ctx); err != nil {
+		} else if err := c.takeRoom(ctx, k); err != nil {
 			c.door.leave(false)
 			return err
 		} else if len(c.room) > 1 && c.agents.checked.Load() == nil {
@@ -70,6 +71,7 @@ func (c *conn) send(ctx context.Context, k *call) error {
 	if !c.begin(k) {
 		if k.takesRoom() {
 			<-c.room
+			c.bytes.Release(k.bytes)
 			c.door.leave(false)
 		}
 		return errMoved
@@ -88,7 +90,31 @@ func (c *conn) send(ctx context.Context, k *call) error {
 	return nil
 }
 
-func (c *conn) takeRoom(ctx context.Context) error {
+// takeRoom keeps the stream within what its agent will let wait. Beyond that the agent refuses, which it cannot prove.
+func (c *conn) takeRoom(ctx context.Context, k *call) error {
+	k.bytes = int64(min(k.Bytes(), stream.MaxUnderWay))
+	if err := c.takePlace(ctx); err != nil || c.bytes.TryAcquire(k.bytes) {
+		return err
+	}
+	serving, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		defer cancel()
+		select {
+		case <-c.left:
+		case <-c.link.Stopping():
+		case <-serving.Done():
+		}
+	}()
+	if c.bytes.Acquire(serving, k.bytes) == nil {
+		return nil
+	} else if <-c.room; ctx.Err() != nil {
+		return new(Interrupted)
+	}
+	return errMoved
+}
+
+func (c *conn) takePlace(ctx context.Context) error {
 	select {
 	case c.room <- struct{}{}:
 		return nil
@@ -108,6 +134,7 @@ func (c *conn) takeRoom(ctx context.Context) error {
 
 func (k *call) waitsNoMore(overloaded bool) {
 	if k.conn.waiting.Add(-1); k.takesRoom() {
+		k.conn.bytes.Release(k.bytes)
 		k.conn.door.leave(overloaded)
 	}
 }
@@ -206,7 +233,7 @@ func (k *call) end(how stream.Call) *call {
 // wait returns nil once the call has its answer.
 func (k *call) wait(ctx context.Context, cancels bool) error {
 	left := k.conn.left
-	if k.Kind == stream.Release { // its locks go back whether or not anybody waits
+	if k.Kind == stream.Release || k.Kind == stream.HandOver { // they belong to calls that stay with this agent
 		left = k.conn.hung
 	} else if k.writes() {
 		left = nil

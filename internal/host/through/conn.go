@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/host/agentlink"
@@ -36,14 +38,17 @@ type conn struct {
 	n       int // among the addresses
 	key     sig.PublicKey
 	link    *agentlink.Link
-	renewed *cluster.Issued // the worker's certificate at the dial
-	room    chan struct{}   // has an item for each request under way, and each grant
-	left    chan struct{}   // closed once it is to take no more calls
-	hung    chan struct{}   // closed once it has been replaced for its silence
+	renewed *cluster.Issued     // the worker's certificate at the dial
+	room    chan struct{}       // has an item for each request under way, and each grant
+	bytes   *semaphore.Weighted // of the requests under way
+	left    chan struct{}       // closed once it is to take no more calls
+	hung    chan struct{}       // closed once it has been replaced for its silence
 	leaving sync.Once
 	served  sync.Once
 	waiting atomic.Int32 // calls that have no answer yet
-	quiet   atomic.Int32 // looks since the last answer
+	judging atomic.Int32 // calls that may yet need a hand-over for their answers
+	retired atomic.Bool  // it closes once there are no calls, and none of those
+	quiet   atomic.Int32 // looks since the last answer or byte
 	stamp   atomic.Pointer[stamp]
 	door    door
 
@@ -55,7 +60,6 @@ type conn struct {
 	calls    map[*call]bool // under way, or holding a grant
 	watch    *time.Timer
 	watching bool // that is set, as it is while there are any
-	retired  bool // it closes once there are none
 }
 
 func (a *Agents) connect(ctx context.Context, n int) (*conn, error) {
@@ -74,7 +78,7 @@ func (a *Agents) connect(ctx context.Context, n int) (*conn, error) {
 		return nil, fmt.Errorf("the agent at %s: %w", a.Addresses[n], err)
 	}
 	c.door.longestPath = clock() - dialled + mostDelay/2
-	c.room = make(chan struct{}, max(1, c.link.MaxCalls()))
+	c.room, c.bytes = make(chan struct{}, max(1, c.link.MaxCalls())), semaphore.NewWeighted(stream.MaxUnderWay)
 	return c, nil
 }
 
@@ -130,17 +134,15 @@ func (c *conn) retire() {
 		close(c.hung)
 		c.leave()
 	}
-	c.mu.Lock()
-	c.retired = true
-	c.mu.Unlock()
+	c.retired.Store(true)
 	c.ended(nil)
 }
 
-// begin notes a call, unless the stream is closing. That still takes the calls which end its grants.
+// begin notes a call, unless the stream is closing. That still takes the calls which end its grants, and hand-overs.
 func (c *conn) begin(k *call) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.retired && k.Grant == 0 {
+	if c.retired.Load() && k.takesRoom() {
 		return false
 	}
 	if c.watch == nil {
@@ -156,9 +158,8 @@ func (c *conn) ended(k *call) {
 	c.mu.Lock()
 	known := c.calls[k]
 	delete(c.calls, k)
-	idle := c.retired && len(c.calls) == 0
-	// A worker whose certificate expires needs its looks, however brief its calls are.
-	if len(c.calls) == 0 && c.watching && c.agents.Member.Rights().Expires() == 0 {
+	idle := c.retired.Load() && len(c.calls) == 0 && c.judging.Load() == 0
+	if len(c.calls) == 0 && c.watching {
 		c.watching = !c.watch.Stop()
 	}
 	c.mu.Unlock()
@@ -171,6 +172,13 @@ func (c *conn) ended(k *call) {
 	}
 }
 
+// judged follows an addition to judging.
+func (c *conn) judged() {
+	if c.judging.Add(-1) == 0 && c.retired.Load() {
+		c.ended(nil)
+	}
+}
+
 // look finds out whether an agent that has been quiet still answers.
 func (c *conn) look() {
 	c.mu.Lock()
@@ -179,14 +187,11 @@ func (c *conn) look() {
 		c.watch.Reset(lookEvery)
 	}
 	c.mu.Unlock()
-	if !busy {
+	if !busy || c.waiting.Load() == 0 { // a grant runs out by itself
 		return
 	}
-	if c.agents.Member.Rights().Expires() != 0 {
-		_ = c.agents.Member.Refresh() // so that new grants are on a stream that outlasts the old certificate
-	}
-	if c.waiting.Load() == 0 { // a grant runs out by itself
-		return
+	if c.link.Heard() { // a long answer keeps the stamp's behind it
+		c.quiet.Store(0)
 	}
 	switch quiet := c.quiet.Add(1); {
 	case quiet == 2:
@@ -208,14 +213,14 @@ func (p *pinger) Answered(_ *stream.Answer, err error) {
 	}
 }
 
-// giveUpAll is for a worker that closes.
+// giveUpAll is for a worker that closes. It spares the writes, since one that is cancelled has no proof of its outcome.
 func (c *conn) giveUpAll() {
 	c.mu.Lock()
-	c.retired = true
+	c.retired.Store(true)
 	calls := slices.Collect(maps.Keys(c.calls))
 	c.mu.Unlock()
 	for _, k := range calls {
-		if k.takesRoom() {
+		if k.takesRoom() && !k.writes() {
 			k.giveUp()
 		}
 	}

@@ -75,3 +75,21 @@ func TestRenewalsPassNewCallsAndWaitForNoAnswer(t *testing.T) {
 		t.Errorf("%d new calls were ahead of a renewal", sent[stream.Get])
 	}
 }
+
+// An agent whose session has the same lease renews that each fifth, and can promise at most nine tenths of it.
+func TestAGrantAlwaysHasOverTwoThirdsOfItsHoldLeft(t *testing.T) {
+	const hold, step = 5 * time.Second, 10 * time.Millisecond
+	for began := time.Duration(0); began < hold/5; began += step {
+		promise := func(now time.Duration) time.Duration { return now.Truncate(hold/5) + hold*9/10 }
+		renewals, until := 0, promise(began)
+		for now := began; now < time.Minute; renewals++ {
+			if now += renewAfter(until-now, hold); until-now < hold*2/3 {
+				t.Fatalf("%v is left at %v", until-now, now)
+			}
+			until = promise(now - step) // the agent's own renewal takes a round
+		}
+		if renewals > 2*int(time.Minute/(hold/5))+2 {
+			t.Errorf("it takes %d renewals in a minute", renewals)
+		}
+	}
+}

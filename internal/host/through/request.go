@@ -87,6 +87,13 @@ func (a *Agents) do(ctx context.Context, how stream.Call, op wire.Op, runBy time
 			return nil, 0, r.call.interrupted()
 		case lies == len(a.Addresses) || moves == maxMoves:
 			return nil, 0, fmt.Errorf("%w: %s", session.ErrUnavailable, err.Error())
+		case errors.Is(err, agentlink.ErrFull) && op.Verb != wire.Try: // as when the worker has yet to read other calls' values
+			select {
+			case <-time.After(min(firstPause<<moves, longestPause)):
+			case <-ctx.Done():
+				return nil, 0, r.call.interrupted()
+			}
+			continue
 		case !errors.Is(err, errMoved) && !errors.Is(err, agentlink.ErrStopping) && !closed(c.left):
 			return nil, 0, err
 		}
@@ -99,6 +106,8 @@ func (a *Agents) do(ctx context.Context, how stream.Call, op wire.Op, runBy time
 // try makes the call at one agent, under a new nonce. It keeps a grant only if it returns Done.
 func (r *Request) try(ctx context.Context, c *conn, lost func()) (answer wire.Answer, err error) {
 	k, a := r.call, r.agents
+	c.judging.Add(1)
+	defer c.judged()
 	if k.Kind == stream.Apply && r.runBy != 0 {
 		if k.RunByUs, err = c.timeOfDay(ctx, r.runBy); err != nil {
 			return 0, err
@@ -134,7 +143,7 @@ func (r *Request) check(ctx context.Context, k *call, then []*cluster.File, show
 			return 0, new(Interrupted) // the caller's time is up, which is no fault of the agent's
 		} else if err != nil {
 			k.conn.leave()
-			return 0, k.accused(err)
+			return 0, err
 		}
 		trust.Now = a.Member.Trusted()
 		answer, err = shows(&trust)
@@ -181,11 +190,11 @@ func (r *Request) report(k *call, lie error) error {
 	if verdict, err := evidence.Make(member.File, report); err == nil { // or else the worker's own certificate has been retired
 		r.agents.Evidence(verdict)
 	}
-	return k.accused(lie)
+	return k.conn.accused(lie)
 }
 
-func (k *call) accused(lie error) error {
-	return fmt.Errorf("the agent at %s %w: %s", k.conn.address(), errLie, lie.Error())
+func (c *conn) accused(lie error) error {
+	return fmt.Errorf("the agent at %s %w: %s", c.address(), errLie, lie.Error())
 }
 
 func (c *conn) address() string { return c.agents.Addresses[c.n] }

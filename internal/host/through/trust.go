@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
+	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/stream"
 	"github.com/lockledger/lockledger/internal/protocol/verify"
@@ -34,19 +35,17 @@ var errSkips = errors.New("the first shard has yet to lead to that file")
 
 func (a *Agents) adopt(ctx context.Context, c *conn, shard uint16) error {
 	trusted, h := a.Member.Trusted()[shard], new(wire.HandOver)
-	k := &call{Call: stream.Call{Kind: stream.HandOver, Shard: shard, Set: trusted.Set()}}
-	err := c.send(ctx, k)
-	if err == nil {
-		err = k.wait(ctx, true)
-	}
-	if err == nil && k.answer.Failure != nil {
-		err = k.hearsay()
-	}
-	if err == nil {
-		err = codec.Decode(k.answer.Proof, h)
+	encoded, err := c.fetchHandOver(ctx, shard, trusted.Set())
+	if err != nil && ctx.Err() == nil { // any agent can carry it
+		c.leave()
+		if c, err = a.conn(ctx); err == nil {
+			encoded, err = c.fetchHandOver(ctx, shard, trusted.Set())
+		}
 	}
 	if err != nil {
-		return fmt.Errorf("it cites a later cluster file, and shows no hand-over: %w", err)
+		return fmt.Errorf("%w: the agent cites a later cluster file, and none gives its hand-over: %s", session.ErrUnavailable, err.Error())
+	} else if err := codec.Decode(encoded, h); err != nil {
+		return c.accused(err)
 	}
 	ended, skips := trusted, verify.Skips(trusted, shard, h)
 	if skips {
@@ -54,11 +53,24 @@ func (a *Agents) adopt(ctx context.Context, c *conn, shard uint16) error {
 	}
 	next, err := verify.HandOver(ended, shard, h)
 	if err != nil {
-		return err
+		return c.accused(err)
 	} else if skips && !verify.MaySkip(a.Member, trusted, next, cluster.Worker) {
 		return errSkips
 	}
 	a.Member.Adopt(shard, next)
 	a.Adopted(next, a.Member.SaveTrust())
+	a.certificate.reread() // the file may end a certificate that has so far been read seldom
 	return nil
+}
+
+func (c *conn) fetchHandOver(ctx context.Context, shard uint16, set uint32) ([]byte, error) {
+	k := &call{Call: stream.Call{Kind: stream.HandOver, Shard: shard, Set: set}}
+	if err := c.send(ctx, k); err != nil {
+		return nil, err
+	} else if err := k.wait(ctx, false); err != nil {
+		return nil, err
+	} else if k.answer.Failure != nil {
+		return nil, k.hearsay()
+	}
+	return k.answer.Proof, nil
 }

@@ -317,3 +317,25 @@ func (call *Call) Records() int {
 	}
 	return len(call.Locks)
 }
+
+// MaxUnderWay bounds the Bytes of the requests that a caller has had no answer to. Up to that, an agent has them wait for room.
+const MaxUnderWay = 32 << 20
+
+// Claims counts a request's records and ids.
+func (c *Call) Claims() int { return len(c.Locks) + len(c.Changes) + len(c.IDs) }
+
+// Bytes is about what a request takes of an agent's memory while it waits to be admitted.
+func (c *Call) Bytes() int {
+	const perItem = 128
+	n := perItem*(1+c.Claims()) + len(c.JSON)
+	for i := range c.Locks {
+		n += len(c.Locks[i].Name)
+	}
+	for i := range c.Changes {
+		n += len(c.Changes[i].Name) + len(c.Changes[i].Value)
+	}
+	for i := range c.IDs {
+		n += len(c.IDs[i].Name)
+	}
+	return n
+}

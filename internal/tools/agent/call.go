@@ -32,6 +32,7 @@ type state uint8
 
 const (
 	fresh    state = iota
+	inLine         // it waits to be admitted
 	sent           // the desk will finish it
 	detached       // a goroutine has it
 	held           // it is an Acquire that has been answered with its grant
@@ -41,13 +42,14 @@ const (
 // call is an entry of a table. It is under the table's mutex, except that a goroutine has the work of a detached one.
 type call struct {
 	stream.Call
-	table    *table
-	asked    time.Duration // no earlier than its caller sent it
-	deadline time.Duration // or zero
-	due      time.Duration // for the sweep
-	state    state
-	writes   bool // it is a request for an exclusive lock; this never changes
-	repeated bool // a try has failed
+	table       *table
+	asked       time.Duration // no earlier than its caller sent it
+	deadline    time.Duration // or zero
+	due         time.Duration // for the sweep
+	state       state
+	writes      bool // it is a request for an exclusive lock; this never changes
+	repeated    bool // a try has failed
+	unconfirmed bool // it ends a grant, and first waits for the witnesses' word on its key
 
 	finish func(context.Context) error // of one that is sent
 	cancel context.CancelCauseFunc     // of one that is detached
@@ -97,14 +99,17 @@ func (c *call) tried(err error, now moment) {
 	if c.finish = nil; err != nil && c.insists() && patient.Passing(err) {
 		c.repeated = true
 		c.detach()
-		return
+	} else if err != nil && c.deniesSession(err) { // to find out why takes a goroutine
+		c.finish = func(context.Context) error { return err }
+		c.detach()
+	} else {
+		c.conclude(err, now)
 	}
-	c.conclude(err, now)
 }
 
 // insists reports whether the call waits through an outage.
 func (c *call) insists() bool {
-	return c.request != nil && c.Kind != stream.Other && c.Kind != stream.HandOver && !c.Has(stream.NoWait|stream.OneTry)
+	return c.request != nil && c.Kind != stream.Other && !c.Has(stream.NoWait|stream.OneTry)
 }
 
 // detach gives a call a goroutine, which does or finishes it as any user of the client would.
@@ -125,7 +130,9 @@ func (c *call) detach() {
 
 // giveUp ends a call under way as soon as its outcome is known.
 func (c *call) giveUp(cause error) {
-	if c.detach(); c.state == detached {
+	if c.state == inLine {
+		c.giveUpPlace(cause)
+	} else if c.detach(); c.state == detached {
 		c.cancel(cause)
 	}
 }

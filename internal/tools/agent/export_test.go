@@ -34,3 +34,14 @@ func SetBlindAfter(t *testing.T, d time.Duration) {
 	blindAfter = d
 	t.Cleanup(func() { blindAfter = usual })
 }
+
+// OutlastLabels is as if the labels that have no call had had none for long.
+func (a *Agent) OutlastLabels() {
+	a.sessions.mu.Lock()
+	defer a.sessions.mu.Unlock()
+	for _, b := range a.sessions.others {
+		b.used -= labelLasts
+	}
+}
+
+const MaxWide = maxWide

@@ -32,9 +32,14 @@ func (h *health) ready() error {
 	if h.stopping.Err() != nil {
 		return errStopping
 	}
-	if s := h.standing.Load(); s != nil && s.blindAt(clock()) {
+	if s := h.standing.Load(); s != nil && s.blind() {
 		return errBlind
 	}
+	return h.probe()
+}
+
+// probe takes a lock in each shard, with the agent's usual session.
+func (h *health) probe() error {
 	_, err, _ := h.probing.Do("", func() (any, error) {
 		ctx, cancel := context.WithTimeoutCause(context.Background(), probeTimeout, fmt.Errorf("no grant within %v", probeTimeout))
 		defer cancel()

@@ -79,9 +79,12 @@ func (c *call) extend(now moment) error {
 	return nil
 }
 
-// cutShort leaves a hold only what has been promised, and no long hold's margin.
+// cutShort leaves a hold only what has been promised. A local caller is dead or hears of that at once, so it needs no long hold's margin.
+// One on the network may be cut off, and at work until its time is up.
 func (c *call) cutShort() {
-	c.margin = min(c.length, defaultHold) / 10
+	if c.table.guest == nil {
+		c.margin = min(c.length, defaultHold) / 10
+	}
 	c.table.setDue(c, c.promised)
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/core/access"
+	"github.com/lockledger/lockledger/internal/host/shell"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 )
 
@@ -37,12 +38,38 @@ type key struct {
 	rights atomic.Pointer[cluster.Rights]
 	weight atomic.Int64
 	known  chan struct{} // closed once a majority of some shard's witnesses has answered for it
+	// confirmed is when the last question was sent that such a majority has answered, by shell.Now. It is zero for a key that is denied.
+	confirmed atomic.Int64
 
 	// Under the keys' mutex.
-	answered []uint16 // for each shard, a bit for each witness; nil once it is known
-	denial   error
-	links    map[*link]struct{}
-	idle     time.Time
+	asked   []askedIn // for each shard
+	isKnown bool
+	denial  error
+	links   map[*link]struct{}
+	idle    time.Time
+}
+
+// askedIn has, for each witness that a file gives a shard, when the last question was sent that it has answered.
+type askedIn struct {
+	file *cluster.File
+	at   []time.Duration
+}
+
+// note returns the latest such time that a majority has reached, or zero.
+func (a *askedIn) note(w witness, at time.Duration) (byMajority time.Duration) {
+	shard := &w.file.Shards[w.shard]
+	if a.file != w.file {
+		*a = askedIn{w.file, make([]time.Duration, len(shard.Witnesses))}
+	}
+	a.at[w.n] = at
+	sorted := append(make([]time.Duration, 0, cluster.MaxWitnesses), a.at...)
+	slices.Sort(sorted)
+	return sorted[len(sorted)-shard.Quorum()]
+}
+
+func (k *key) confirmedAt(now time.Duration) bool {
+	at := time.Duration(k.confirmed.Load())
+	return at != 0 && now-at < access.AnswerLasts
 }
 
 // keys are those of the callers on the network.
@@ -51,12 +78,13 @@ type keys struct {
 	files  int // that their links may take
 	weight atomic.Int64
 
-	mu      sync.Mutex
-	byCert  map[cluster.Credential]*key
-	inOrder []*key
-	arrived chan struct{} // closed and replaced when a key is added
-	places  int
-	links   int
+	mu       sync.Mutex
+	byCert   map[cluster.Credential]*key
+	inOrder  []*key
+	arrived  chan struct{} // closed and replaced when a key is added
+	answered chan struct{} // likewise when a witness answers
+	places   int
+	links    int
 }
 
 // join adds a link to its key. It must leave, unless there is an error.
@@ -66,7 +94,7 @@ func (ks *keys) join(l *link, c cluster.Credential) (*key, error) {
 	k := ks.byCert[c]
 	if k == nil {
 		ks.places++
-		k = &key{Credential: c, place: ks.places, known: make(chan struct{}), answered: make([]uint16, len(ks.member.File.Shards)), links: map[*link]struct{}{}, idle: time.Now()}
+		k = &key{Credential: c, place: ks.places, known: make(chan struct{}), asked: make([]askedIn, len(ks.member.File.Shards)), links: map[*link]struct{}{}, idle: time.Now()}
 		k.rights.Store(&c.Rights)
 		ks.byCert[c], ks.inOrder = k, append(ks.inOrder, k)
 		close(ks.arrived)
@@ -106,8 +134,25 @@ func (ks *keys) after(place int) (lot []*key, all int, arrived <-chan struct{}) 
 	return slices.Clone(ks.inOrder[from:min(from+access.MaxKeys, len(ks.inOrder))]), len(ks.inOrder), ks.arrived
 }
 
-// heard takes a witness's answer. Any one can take rights away, since the others may not have come as far.
-func (ks *keys) heard(from witness, lot []*key, found []access.Curtailment) {
+// awaitConfirmed returns nil once the witnesses have lately answered for a key.
+func (ks *keys) awaitConfirmed(ctx context.Context, k *key) error {
+	for {
+		ks.mu.Lock()
+		denial, answered := k.denial, ks.answered
+		ks.mu.Unlock()
+		if denial != nil || k.confirmedAt(shell.Now()) {
+			return denial
+		}
+		select {
+		case <-answered:
+		case <-ctx.Done():
+			return fmt.Errorf("%w (%w)", errUnconfirmed, context.Cause(ctx))
+		}
+	}
+}
+
+// heard takes a witness's answer to a question that was sent at some time. Any one can take rights away, since the others may not have come as far.
+func (ks *keys) heard(from witness, asked time.Duration, lot []*key, found []access.Curtailment) {
 	ks.mu.Lock()
 	defer ks.mu.Unlock()
 	for _, c := range found {
@@ -116,14 +161,17 @@ func (ks *keys) heard(from witness, lot []*key, found []access.Curtailment) {
 		}
 	}
 	for _, k := range lot {
-		if k.answered == nil {
-			continue
+		at := k.asked[from.shard].note(from, asked)
+		if k.denial == nil {
+			k.confirmed.Store(max(k.confirmed.Load(), int64(at)))
 		}
-		if k.answered[from.shard] |= 1 << from.n; from.areMajority(k.answered[from.shard]) {
-			k.answered = nil
+		if at != 0 && !k.isKnown {
+			k.isKnown = true
 			close(k.known)
 		}
 	}
+	close(ks.answered)
+	ks.answered = make(chan struct{})
 }
 
 func (k *key) curtail(c access.Curtailment) {
@@ -141,6 +189,7 @@ func (k *key) curtail(c access.Curtailment) {
 func (k *key) deny(why error) {
 	if k.denial == nil {
 		k.denial = why
+		k.confirmed.Store(0)
 		k.dismiss(why)
 	}
 }

@@ -8,7 +8,9 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/host/profiles"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/tools/agent"
 	"github.com/lockledger/lockledger/internal/tools/agent/agentpb"
 	"github.com/lockledger/lockledger/internal/tools/inspect"
@@ -33,9 +35,29 @@ func testLabels(t *testing.T, c *local.Cluster) {
 		t.Errorf("one label too many is shown as %q, and not as the agent's", shown)
 	}
 	expect(t, ok, a.release(grants[5]))
+	await(t, "the release", func() bool { return a.metric("open_grants") == agent.MaxLabelled })
+	if _, shown := hold(102); shown == "worker-102" {
+		t.Error("a label has lost its session between two of its calls")
+	}
+	a.agent.OutlastLabels()
 	if _, shown := hold(101); shown != "worker-101" {
 		t.Errorf("a new label beside an idle one is shown as %q", shown)
 	}
 	expect(t, ok, a.commit(grants[0], text("labelled/0", "still held")))
 	expect(t, connect.CodeInvalidArgument, second(a.Get(t.Context(), &agentpb.GetRequest{Names: []string{"x"}, Label: strings.Repeat("x", 101)})))
+}
+
+func testAnEvictedLabel(t *testing.T, c *local.Cluster) {
+	a := startServing(t, c, 1000)
+	stuck, other := a.client(lockledger.WithLabel("stuck")), a.worker()
+	must(stuck.Acquire(t.Context(), lockledger.Exclusive("evicted")))
+	a.command("evict", "--profile", c.ProfileOf(cluster.Operator), stuck.Session())
+	expectError(t, lockledger.ErrDenied, second(stuck.Get(t.Context(), "next")))
+	other.expect(nil, get("next"))
+	a.worker().expect(nil, get("next"))
+	select {
+	case <-other.Stopping():
+		t.Error("another caller has been sent away")
+	default:
+	}
 }

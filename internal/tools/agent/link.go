@@ -15,6 +15,7 @@ import (
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/host/agentlink"
 	"github.com/lockledger/lockledger/internal/host/eager"
+	"github.com/lockledger/lockledger/internal/host/shell"
 	"github.com/lockledger/lockledger/internal/protocol/stream"
 )
 
@@ -25,7 +26,7 @@ const (
 	linger = time.Second
 	// A link with this many bytes of requests under way gets no more admitted. One with as many unread gets no more values,
 	// and one on the network that holds as many no more grants.
-	linkBytes = 32 << 20
+	linkBytes = stream.MaxUnderWay
 	// A link keeps no larger buffer for its answers.
 	keptBuffer = 1 << 20
 )
@@ -44,14 +45,14 @@ type link struct {
 	conn   io.ReadWriter // the socket, or TLS over it
 	bytes  atomic.Int64  // its part of links.bytes
 	cutOff atomic.Bool
-	guest  *guest // nil for a local caller
 
 	// Under the table's mutex.
 	out      []byte
 	queued   bool // the desk is yet to write out
 	flushing bool
-	requests int // bytes of the large ones under way
-	kept     int // bytes of its large grants
+	checks   bool // it has sent a nonce
+	requests int  // bytes of the large ones under way
+	kept     int  // bytes of its large grants
 }
 
 func (a *Agent) newLink(conn net.Conn) (*link, error) {
@@ -219,6 +220,7 @@ func (in *arrivals) next() (stream.Message, error) {
 			return nil, err
 		}
 		in.at = clock()
+		in.link.hear()
 	}
 }
 
@@ -246,7 +248,7 @@ func (l *link) receive(m stream.Message, at time.Duration) error {
 	c.table, c.asked = &l.table, at
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	switch {
+	switch l.checks = l.checks || c.HasNonce(); {
 	case l.closed:
 	case c.Number == 0 || l.calls[c.Number] != nil:
 		return refusal{invalid(fmt.Errorf("the number %d is zero or in use", c.Number))}
@@ -281,7 +283,7 @@ func parse(m stream.Message) (c *call, _ error) {
 	case stream.Apply, stream.Other:
 		m = bytes.Clone(m)
 		fallthrough
-	case stream.Acquire, stream.Get, stream.CallOff, stream.HandOver:
+	case stream.Acquire, stream.Get, stream.CallOff:
 		c = newRequest()
 		c.size = len(m)
 	default:
@@ -299,6 +301,19 @@ func parse(m stream.Message) (c *call, _ error) {
 		return c, c.parseOther()
 	}
 	return c, nil
+}
+
+// hear notes that bytes have come.
+func (l *link) hear() {
+	if g := l.guest; g != nil {
+		g.heard.Store(int64(shell.Now()))
+	}
+}
+
+func (l *link) catchUp() {
+	if g := l.guest; g != nil {
+		g.caughtUp = shell.Now()
+	}
 }
 
 func (l *link) admit(c *call) error {
@@ -414,6 +429,13 @@ func (l *link) flush(spare []byte) []byte {
 		return nil
 	}
 	return out
+}
+
+// mayNeedProofs reports whether its caller may yet send a call that it could not bear to have refused.
+func (l *link) mayNeedProofs() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return !l.closed && (l.checks || l.guest != nil)
 }
 
 func (l *link) unsent() bool {

@@ -77,6 +77,15 @@ func (ls *links) stop() {
 	}
 }
 
+// awaitHangUps returns once the callers that may need proofs have gone, or else at that time.
+func (ls *links) awaitHangUps(by time.Time) {
+	for _, l := range ls.list() {
+		for l.mayNeedProofs() && time.Now().Before(by) {
+			time.Sleep(time.Millisecond)
+		}
+	}
+}
+
 // close ends each stream once its last answers are sent, or else at that time.
 func (ls *links) close(by time.Time) {
 	for _, l := range ls.list() {

@@ -33,7 +33,11 @@ import (
 // bytesPerLock is how much of a request weighs as much as a lock. A session may have about 100,000 of either waiting.
 const bytesPerLock = 128
 
-var errShare = fmt.Errorf("%w: this caller or its key has its share of --max-grants", errFull)
+var (
+	errShare = fmt.Errorf("%w: this caller or its key has its share of --max-grants", errFull)
+	// errSilent has the reason that makes a caller queue again.
+	errSilent = fmt.Errorf("%w its service to this stream, which was silent while a hold lapsed", errStopping)
+)
 
 // network is the part of an agent that serves them.
 type network struct {
@@ -50,8 +54,8 @@ func (a *Agent) serveNetwork(accepting, until context.Context, l net.Listener, p
 	var files syscall.Rlimit
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // it fails only for an unknown resource
 	limit, member := int(min(files.Cur, math.MaxInt32)), unwaited.Member(a.sessions.usual)
-	n := &network{poller: poller, newlyBarred: make(chan struct{}, 1), keys: keys{member: member, files: int(waitersShare * float64(limit)), byCert: map[cluster.Credential]*key{}, arrived: make(chan struct{})}}
-	n.standing.keys, n.standing.patience = &n.keys, blindAfter
+	n := &network{poller: poller, newlyBarred: make(chan struct{}, 1), keys: keys{member: member, files: int(waitersShare * float64(limit)), byCert: map[cluster.Credential]*key{}, arrived: make(chan struct{}), answered: make(chan struct{})}}
+	n.standing.keys, n.standing.lines, n.standing.patience = &n.keys, &a.lines, blindAfter
 	n.standing.heard.Store(int64(clock()))
 	a.health.standing.Store(&n.standing)
 	var running sync.WaitGroup
@@ -83,6 +87,9 @@ type guest struct {
 	*network
 	key    *key
 	weight int64 // under the table's mutex
+	// By shell.Now, bytes have last come then, and its line was last served then. The later saves each call a reading of that clock.
+	heard    atomic.Int64
+	caughtUp time.Duration // under the table's mutex
 	// program is what its Hello has said, if anything. It is under the keys' mutex.
 	program cluster.Program
 }
@@ -113,23 +120,53 @@ func (n *network) serve(l *link, t *tls.Conn) {
 	}
 }
 
+// weightOf is never more than a link's share, so that any request can be admitted.
 func weightOf(c *call) int64 {
-	return int64(max(1, len(c.Locks)+len(c.Changes)+len(c.IDs), c.size/bytesPerLock))
+	return int64(max(1, min(max(c.Claims(), c.size/bytesPerLock), c.table.agent.limits.Grants/3)))
 }
 
-// admit lets a key have as much as all callers leave free, and a link as much as its key leaves of that. So whoever has little always finds room.
+// admit lets a key have as much as all callers leave free, and a link as much as its key leaves of that.
+// A request may take half of what is then left. So whoever has little always finds room.
 func (g *guest) admit(c *call) error {
-	if err := g.check(c); err != nil {
+	confirmed := g.isConfirmed() // first, since an answer takes rights away before it confirms the rest
+	c.rights = g.key.rights.Load()
+	switch err := g.check(c); {
+	case err != nil:
 		return err
-	}
-	if g.standing.blindAt(c.asked) {
+	case !confirmed && g.barred.Load():
+		return errBarred
+	case !confirmed && g.standing.blind():
 		return errBlind
-	}
-	if g.weight+g.key.weight.Load()+g.keys.weight.Load() >= int64(c.table.agent.limits.Grants) {
+	case !confirmed:
+		return errUnconfirmed
+	case g.weight+g.key.weight.Load()+g.keys.weight.Load()+2*(weightOf(c)-1) >= int64(c.table.agent.limits.Grants):
 		return errShare
 	}
 	g.weigh(weightOf(c))
 	return nil
+}
+
+// silentFor is false for a local caller, which need not send anything while it waits.
+func (g *guest) silentFor(d time.Duration) bool {
+	return g != nil && shell.Now()-time.Duration(g.heard.Load()) >= d
+}
+
+// isConfirmed is called under the table's mutex.
+func (g *guest) isConfirmed() bool {
+	return g.key.confirmedAt(max(time.Duration(g.heard.Load()), g.caughtUp))
+}
+
+// mustConfirm reports whether a grant's writes have to wait for confirm.
+func (g *guest) mustConfirm(grant *call) bool {
+	return !g.isConfirmed() || grant.rights != g.key.rights.Load()
+}
+
+// confirm returns nil once the witnesses have said that the key may still end this grant with a write.
+func (g *guest) confirm(ctx context.Context, grant *call) error {
+	if err := g.keys.awaitConfirmed(ctx, g.key); err != nil {
+		return err
+	}
+	return g.check(grant)
 }
 
 func (g *guest) weigh(by int64) {

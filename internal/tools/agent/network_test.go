@@ -85,12 +85,19 @@ func TestCallersOnTheNetwork(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
 	for name, test := range map[string]func(*testing.T, *local.Cluster){
-		"keep to their prefixes":        testPrefixesOfCallers,
-		"keep to their roles":           testRolesOfCallers,
-		"keep to their shares":          testSharesOfCallers,
-		"cannot fill the session":       testLargeWaitersOfOneCaller,
-		"get no more values than read":  testACallerThatReadsNothing,
-		"are not kept out by strangers": testStrangers,
+		"keep to their prefixes":         testPrefixesOfCallers,
+		"keep to their roles":            testRolesOfCallers,
+		"keep to their shares":           testSharesOfCallers,
+		"cannot fill the session":        testLargeWaitersOfOneCaller,
+		"get no more values than read":   testACallerThatReadsNothing,
+		"are not kept out by strangers":  testStrangers,
+		"outlast another's eviction":     testAnEvictedLabel,
+		"wait beyond their shares":       testWritesBeyondAShareWait,
+		"can leave the line":             testPlacesInTheLine,
+		"find room beside wide waiters":  testWideWaitersLeaveRoom,
+		"close without doubt":            testCloseCancelsNoWrite,
+		"leave together when silent":     testWaitersOfASilentStream,
+		"have time to stop when cut off": testMarginOfACutOffHolder,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, c) })
 	}

@@ -91,11 +91,6 @@ func (a *Agent) page(ctx context.Context, r *agentpb.ListRequest) (*agentpb.List
 	return page, nil
 }
 
-// handOver is for a caller that has had a proof from a later set, so the session which brought that has passed it.
-func (a *Agent) handOver(ctx context.Context, shard uint16, set uint32) ([]byte, error) {
-	return a.handOvers.After(ctx, unwaited.Member(a.sessions.usual), shard, set)
-}
-
 // method names a call as agent.proto does. An unknown one has no name.
 func (c *call) method() string {
 	switch {

@@ -3,6 +3,7 @@ package agent
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -15,12 +16,13 @@ import (
 	"github.com/lockledger/lockledger/internal/host/patient"
 	"github.com/lockledger/lockledger/internal/host/shell"
 	"github.com/lockledger/lockledger/internal/host/started"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/stream"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
-// This file has the calls that name no grant: Acquire, Get, Apply, CallOff, Other and HandOver.
+// This file has the calls that name no grant: Acquire, Get, Apply, CallOff and Other.
 
 // request is what such a call has besides.
 type request struct {
@@ -28,8 +30,9 @@ type request struct {
 	needs     shardSet
 	runBy     time.Duration // by shell.Now, or zero
 	filesUsed float64
-	size      int // of its message
-	kept      int // bytes of its grant that count for its link
+	size      int             // of its message
+	kept      int             // bytes of its grant that count for its link
+	rights    *cluster.Rights // by which it was admitted, if it came over the network
 	client    *lockledger.Client
 	giveBack  func()
 	result    *lockledger.Result
@@ -55,10 +58,20 @@ var noWaiting = func() context.Context {
 
 func (c *call) beginRequest() {
 	c.writes = len(c.Changes)+len(c.IDs) > 0 || c.other.isBatch() || slices.ContainsFunc(c.Locks, func(l stream.Lock) bool { return l.Mode == lock.Exclusive })
-	err := c.check()
-	if err == nil {
-		err = c.enter()
+	if err := c.check(); err != nil {
+		c.answer(nil, err)
+	} else if len(c.table.line.waiting) > 0 && !c.Has(stream.NoWait) {
+		c.joinLine()
+	} else if err = c.enter(); c.mayWait(err) {
+		c.table.line.reason = err
+		c.joinLine()
+	} else {
+		c.admitted(err)
 	}
+}
+
+// admitted starts a request, unless enter has refused it.
+func (c *call) admitted(err error) {
 	if err == nil && c.HasNonce() {
 		c.trail = session.NewTrail(c.Nonce)
 		c.trail.Job = c.Memo
@@ -72,6 +85,14 @@ func (c *call) beginRequest() {
 		c.table.needed, c.table.client = c.table.needed|c.needs, c.client
 		c.await(c.start())
 	}
+	if c.table.agent.room.stopping.Err() != nil {
+		c.detach() // as were those that came before the stop
+	}
+}
+
+// needsProof reports whether the request is a write whose caller would take a refusal for an unknown outcome.
+func (c *call) needsProof() bool {
+	return c.HasNonce() && (c.Kind == stream.Apply || c.Kind == stream.CallOff)
 }
 
 // check refuses what the client would not.
@@ -127,7 +148,8 @@ func (c *call) leave() {
 		c.giveBack()
 	}
 	c.table.caller.left(c)
-	c.table.agent.room.leave()
+	c.table.agent.room.leave(c)
+	c.table.agent.lines.wake()
 }
 
 func (c *call) borrow(ctx context.Context) (err error) {
@@ -188,6 +210,8 @@ func (c *call) runRequest(ctx context.Context) (err error) {
 		err = c.try(ctx)
 	}
 	switch {
+	case c.deniesSession(err) && c.deniesAgent():
+		err = errBarred
 	case err != nil || !c.Has(stream.ProofFile):
 	case c.Kind == stream.Acquire:
 		c.proof = c.grant.Proof()
@@ -216,8 +240,6 @@ func (c *call) try(ctx context.Context) (err error) {
 		err = c.client.CallOff(ctx, once(c.IDs[0]))
 	case c.Kind == stream.Other:
 		err = c.other.run(ctx, c)
-	case c.Kind == stream.HandOver:
-		c.proof, err = c.table.agent.handOver(ctx, c.Shard, c.Set)
 	case c.Has(stream.NoWait):
 		c.grant, err = c.client.TryAcquire(ctx, c.locks()...)
 	default:
@@ -228,8 +250,8 @@ func (c *call) try(ctx context.Context) (err error) {
 
 func (c *call) concludeRequest(err error, now moment) {
 	c.table.agent.shards.count(c.needs, -1)
-	if c.granted = err == nil; err != nil && c.isOwnDenial(err) {
-		err = c.table.caller.denied(c, err)
+	if c.granted = err == nil; errors.Is(err, errBarred) {
+		c.turnAway()
 	}
 	if writes := c.Kind == stream.Apply || c.Kind == stream.CallOff; err == nil && !writes {
 		if err = c.table.caller.mayRead(c); err != nil {

@@ -53,6 +53,11 @@ func (a *Agent) Serve(ctx context.Context, l *Listener, network, admin net.Liste
 		go func() { failed <- server.Serve(l) }()
 		return server
 	}
+	var serving sync.WaitGroup
+	defer serving.Wait()
+	until, end := context.WithCancel(context.Background())
+	defer end()
+	serving.Go(func() { a.lines.serve(until) })
 	serveStream := func(conn net.Conn) { a.serveLocal(conn, l.token, open.used(conn)) }
 	server := start(tcpListener{withoutStreams(l.Listener, open, serveStream)}, a.guard(l.token, a.routes()))
 	if admin != nil {
@@ -61,10 +66,6 @@ func (a *Agent) Serve(ctx context.Context, l *Listener, network, admin net.Liste
 		defer start(admin, pages).Close()
 	}
 	if network != nil {
-		var serving sync.WaitGroup
-		defer serving.Wait()
-		until, end := context.WithCancel(context.Background())
-		defer end()
 		if poller, err := eager.NewPoller(until); err != nil {
 			failed <- err
 		} else {

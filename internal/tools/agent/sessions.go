@@ -13,8 +13,12 @@ import (
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
-// Each client has links of its own, so only this many have a caller's label at a time.
-const maxLabelled = 32
+const (
+	// Each client has links of its own, so only this many have a caller's label at a time.
+	maxLabelled = 32
+	// One gives way to another label only after this long without a call, since the cluster counts a closed session for minutes.
+	labelLasts = time.Minute
+)
 
 // sessions has a client for each lease and label in use, since those belong to a whole session.
 // Leases go up in doublings, so that callers without labels cannot open more than ten.
@@ -37,13 +41,14 @@ type terms struct {
 type borrowed struct {
 	terms
 	users  int
+	used   time.Duration // when the last of them left
 	opened chan struct{}
 	client *lockledger.Client // these two are set by then, under sessions.mu
 	err    error
 }
 
 // borrow returns a client whose lease is at least that long, until any giveBack. It has the
-// label too, unless too many others are in use: a label is no reason to fail a call.
+// label too, unless too many others are in use or it cannot start: a label is no reason to fail a call.
 func (s *sessions) borrow(ctx context.Context, atLeast time.Duration, label string) (_ *lockledger.Client, giveBack func(), _ error) {
 	if err := cluster.CheckLabel(label); err != nil {
 		return nil, nil, fmt.Errorf("%w: %w", lockledger.ErrInvalid, err)
@@ -66,12 +71,14 @@ func (s *sessions) borrow(ctx context.Context, atLeast time.Duration, label stri
 	case <-b.opened:
 	}
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	if b.client == nil {
-		b.users--
-		return nil, nil, cmp.Or(b.err, context.Cause(ctx))
+	client, err := b.client, b.err
+	s.mu.Unlock()
+	if client != nil {
+		return client, func() { s.leave(b) }, nil
+	} else if s.leave(b); err != nil && b.label != "" {
+		return s.borrow(ctx, atLeast, "")
 	}
-	return b.client, func() { s.leave(b) }, nil
+	return nil, nil, cmp.Or(err, context.Cause(ctx))
 }
 
 // enter counts a user of the client with those terms, and opens that if need be. It returns nil for the usual terms, or if there is no room.
@@ -97,7 +104,7 @@ func (s *sessions) enter(wanted terms) *borrowed {
 func (s *sessions) leave(b *borrowed) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	b.users--
+	b.users, b.used = b.users-1, clock()
 }
 
 // take removes the first client that fits from the list.
@@ -118,7 +125,7 @@ func (s *sessions) makeRoom() bool {
 	if labelled < maxLabelled {
 		return true
 	}
-	idle := s.take(func(b *borrowed) bool { return b.label != "" && b.users == 0 })
+	idle := s.take(func(b *borrowed) bool { return b.label != "" && b.users == 0 && clock()-b.used >= labelLasts })
 	if idle != nil {
 		s.closing.Go(idle.close)
 	}

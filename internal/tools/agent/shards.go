@@ -68,10 +68,10 @@ func (a *Agent) enter(c *call) error {
 			return errNoFiles
 		}
 	}
-	err := a.room.enter(0)
+	err := a.room.enter(c, 0)
 	if errors.Is(err, errGrants) {
 		if stalled, calls := a.stalled(); c.needs&stalled == 0 {
-			err = a.room.enter(calls)
+			err = a.room.enter(c, calls)
 		}
 	}
 	if err == nil {

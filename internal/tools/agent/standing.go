@@ -3,7 +3,6 @@ package agent
 import (
 	"context"
 	"fmt"
-	"math/bits"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -13,42 +12,48 @@ import (
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/core/access"
 	"github.com/lockledger/lockledger/internal/host/ask"
+	"github.com/lockledger/lockledger/internal/host/shell"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
 // This file asks the witnesses whether the callers' keys have been revoked or narrowed. Each is asked by itself, so a slow one delays nothing.
+//
+// A key is served only for access.AnswerLasts after a question that a majority has answered. Its calls wait otherwise.
+// Whoever revokes a key waits for that long, and then knows that no agent serves it.
 
 const (
-	// Each key is asked about this often, unless that takes more than so many questions.
-	askEvery, mostQuestions = time.Second, 4
-	witnessSilence          = 5 * time.Second
+	// Each key is asked about this often.
+	askEvery = access.AnswerLasts / 3
+	// A question that has failed is repeated this soon, since calls may wait for it.
+	askAgainAfter  = askEvery / 5
+	witnessSilence = 5 * time.Second
 )
 
 // Without a majority's word for this long, the agent takes no new requests from the network. A client gives up an outage as soon.
 var blindAfter = 30 * time.Second
 
-var errBlind = fmt.Errorf("%w: no majority of witnesses tells the agent which keys are revoked", lockledger.ErrUnavailable)
+var (
+	errBlind       = fmt.Errorf("%w: no majority of witnesses tells the agent which keys are revoked", lockledger.ErrUnavailable)
+	errUnconfirmed = fmt.Errorf("%w: no majority of witnesses has lately confirmed the caller's key", lockledger.ErrUnavailable)
+)
 
 type witness struct {
 	file     *cluster.File
 	shard, n int
 }
 
-func (w witness) areMajority(set uint16) bool {
-	return bits.OnesCount16(set) >= w.file.Shards[w.shard].Quorum()
-}
-
 // standing keeps the keys up to date.
 type standing struct {
 	keys     *keys
+	lines    *lines
 	patience time.Duration
 	heard    atomic.Int64 // by clock, from a majority of some shard; at first, the start
 }
 
-func (s *standing) blindAt(now time.Duration) bool {
-	return now-time.Duration(s.heard.Load()) > s.patience
-}
+func (s *standing) silence() time.Duration { return clock() - time.Duration(s.heard.Load()) }
+
+func (s *standing) blind() bool { return s.silence() > s.patience }
 
 // follow asks the witnesses of a shard, whoever they are, until ctx ends.
 func (s *standing) follow(ctx context.Context, shard int) {
@@ -83,6 +88,7 @@ func (s *standing) askMembers(ctx context.Context, member *cluster.Member, shard
 			return
 		case <-tick:
 		}
+		s.lines.wake()                                        // the agent may have turned blind
 		if clock()-time.Duration(heard.Load()) > 2*askEvery { // an idle session does not learn of new members
 			ask.CatchUpIn(ctx, s.keys.member, uint16(shard))
 		}
@@ -99,10 +105,12 @@ func (s *standing) askWitness(ctx context.Context, member *cluster.Member, w wit
 			question[i] = access.Certified{Key: k.Key, Role: k.Role, Rights: k.Rights}
 		}
 		var found []access.Curtailment
+		asked := shell.Now()
 		err := link.Query(ctx, wire.Query{Topic: access.KeysTopic, Argument: access.AskAbout(question)}, &found)
 		if err == nil {
 			answered()
-			s.keys.heard(w, lot, found)
+			s.keys.heard(w, asked, lot, found)
+			s.lines.wake()
 		}
 		return err == nil
 	}
@@ -121,10 +129,11 @@ func (s *standing) askWitness(ctx context.Context, member *cluster.Member, w wit
 			if lot, _, _ = s.keys.after(last); len(lot) == 0 {
 				lot, _, _ = s.keys.after(0)
 			}
-			if about(lot) && len(lot) > 0 {
+			if due = time.After(askEvery / time.Duration(all/access.MaxKeys+1)); !about(lot) {
+				due = time.After(askAgainAfter)
+			} else if len(lot) > 0 {
 				last = lot[len(lot)-1].place
 			}
-			due = time.After(askEvery / time.Duration(min(all/access.MaxKeys+1, mostQuestions)))
 		}
 	}
 }

@@ -25,12 +25,14 @@ func timeOf(t time.Duration) time.Time { return epoch.Add(t - 1) }
 type caller interface {
 	// admit may refuse a request before it counts as open.
 	admit(*call) error
+	// catchUp precedes admit for requests that have waited.
+	catchUp()
+	// charge counts the memory of those, while they wait.
+	charge(bytes int)
 	// left follows admit, once the request or its grant is over.
 	left(*call)
 	// mayRead refuses the answer of a request that has written nothing, if the caller has too many values already.
 	mayRead(*call) error
-	// denied returns the error of a request that the cluster has refused for the agent's own credential.
-	denied(*call, error) error
 	answer(c *call, a *stream.Answer, err error)
 	// ended says that a grant is in the table no more.
 	ended(grant *call, lost bool)
@@ -42,13 +44,16 @@ type table struct {
 	agent  *Agent
 	caller caller
 	desk   *desk
+	guest  *guest // nil for a local caller
 
-	mu      sync.Mutex
-	calls   map[uint32]*call // those under way, and each grant as its Acquire
-	lost    []*call          // grants whose locks have yet to go
-	alarm   *time.Timer
-	alarmAt time.Duration // zero if it is not set
-	closed  bool
+	mu        sync.Mutex
+	calls     map[uint32]*call // those under way, and each grant as its Acquire
+	line      line
+	lost      []*call // grants whose locks have yet to go
+	alarm     *time.Timer
+	alarmAt   time.Duration // zero if it is not set
+	closed    bool
+	handOvers int // under way
 	// The shards that requests have needed since a stamp last found them all idle, and the client of the last.
 	needed shardSet
 	client *lockledger.Client
@@ -67,6 +72,8 @@ func (t *table) take(c *call) {
 	switch c.Kind {
 	case stream.Stamp:
 		c.answer(&stream.Answer{NowUs: uint64(time.Now().UnixMicro()), BehindMs: t.behindMs()}, nil)
+	case stream.HandOver:
+		c.beginHandOver()
 	case stream.Renew:
 		c.renew()
 	case stream.Commit, stream.MarkDone, stream.MarkFailed, stream.Release:
@@ -115,7 +122,7 @@ func (t *table) rest() {
 func (t *table) sweep() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	now, next := clock(), time.Duration(0)
+	now, next, silent := clock(), time.Duration(0), false
 	isDue := func(c *call) bool {
 		if c.due > now && (next == 0 || c.due < next) {
 			next = c.due
@@ -128,9 +135,15 @@ func (t *table) sweep() {
 		case c.state == held:
 			t.agent.room.lapsed.Add(1)
 			c.lose(now)
+			silent = silent || t.guest.silentFor(c.length/2) // a holder that lives renews every third
+		case c.state == inLine:
+			c.giveUpPlace(context.DeadlineExceeded)
 		default:
 			c.detach()
 		}
+	}
+	if silent { // or each of its waiters would in turn block a record for a whole hold
+		t.giveUpRequests(errSilent)
 	}
 	t.lost = slices.DeleteFunc(t.lost, func(g *call) bool {
 		due := isDue(g)
@@ -147,11 +160,18 @@ func (t *table) sweep() {
 // close is for a caller that has gone. Its grants last as promised, and its commits and releases go on. The caller has the mutex.
 func (t *table) close() {
 	t.closed = true
+	t.giveUpRequests(context.Canceled)
 	for _, c := range t.calls {
 		if c.state == held {
 			c.cutShort()
-		} else if !c.Kind.EndsGrant() {
-			c.giveUp(context.Canceled)
+		}
+	}
+}
+
+func (t *table) giveUpRequests(cause error) {
+	for _, c := range t.calls {
+		if c.state != held && !c.Kind.EndsGrant() {
+			c.giveUp(cause)
 		}
 	}
 }
@@ -163,6 +183,8 @@ func (t *table) stop() {
 	for _, c := range t.calls {
 		if c.state == held && t.agent.room.drained.Load() {
 			c.cutShort()
+		} else if c.state == inLine && t.agent.room.turnsAway(c) {
+			c.giveUpPlace(errStopping)
 		} else if c.state != held && !c.Kind.EndsGrant() {
 			c.detach() // its context then ends with the agent
 		}

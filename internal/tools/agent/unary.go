@@ -42,10 +42,11 @@ type waiter struct {
 	lost  bool
 }
 
-func (*unary) admit(*call) error               { return nil }
-func (*unary) left(*call)                      {}
-func (*unary) denied(_ *call, err error) error { return err }
-func (*unary) mayRead(*call) error             { return nil } // each handler waits for room
+func (*unary) admit(*call) error   { return nil }
+func (*unary) catchUp()            {}
+func (*unary) charge(int)          {}
+func (*unary) left(*call)          {}
+func (*unary) mayRead(*call) error { return nil } // each handler waits for room
 
 func (u *unary) answer(c *call, a *stream.Answer, err error) {
 	w := c.waiter

@@ -234,7 +234,7 @@ class StreamTest(Rig):
             client.agent.hang_up()
             await client.expect("ok", "get", client.name)
 
-        self.each(case, languages=PACKAGES)
+        self.each(case)
 
     def test_no_job_of_a_batch_runs_if_one_is_invalid(self) -> None:
         async def case(client: Client, other: str) -> None:

@@ -1,0 +1,118 @@
+package agent_test
+
+import (
+	"errors"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/base/sig"
+	"github.com/lockledger/lockledger/internal/host/agentlink"
+	"github.com/lockledger/lockledger/internal/host/profiles"
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/stream"
+	"github.com/lockledger/lockledger/internal/tools/local"
+)
+
+var otherKeys = flag.Int("keys", 1000, "how many other keys the agent has when one is revoked")
+
+// startApart starts a cluster whose agent is a process, which can be paused.
+func startApart(t *testing.T) *served {
+	c := must(local.Start(t.Context(), t.TempDir(), local.Options{Witnesses: 3, Coordinators: 1, Agents: new(1), Env: []string{"GORACE=atexit_sleep_ms=0"}}))
+	t.Cleanup(func() {
+		c.Agents[0].Kill() // a stop would wait for the holds
+		c.Close()
+	})
+	return &served{&caller{t: t}, c, c.AgentAddresses()[0], must(profiles.LoadKey(c.Agents[0].Dir())).Public()}
+}
+
+func (s *served) command(args ...string) {
+	if out, err := exec.CommandContext(s.t.Context(), os.Args[0], args...).CombinedOutput(); err != nil {
+		s.t.Errorf("%v: %v: %s", args, err, out)
+	}
+}
+
+func (s *served) ownerDir() string { return filepath.Join(filepath.Dir(s.cluster.Profile()), "owner") }
+
+// greet has the agent learn of so many keys.
+func (s *served) greet(keys int) {
+	var dials errgroup.Group
+	dials.SetLimit(16)
+	f, owner := s.cluster.File, must(s.cluster.Owner())
+	for range keys {
+		dials.Go(func() error {
+			key := sig.GenerateKey()
+			m := &cluster.Member{File: f, Key: key, Credential: f.Enrol(owner, key.Public(), cluster.Worker), Trust: new(cluster.Trust)}
+			m.Certificate = func() ([]byte, error) { return cluster.Certify(owner, m.Credential, cluster.Badge{}) }
+			l, err := agentlink.Open(s.t.Context(), s.connect(m), "")
+			if err == nil {
+				l.Close()
+			}
+			return err
+		})
+	}
+	expectError(s.t, nil, dials.Wait())
+}
+
+func TestARevokedOrNarrowedKeyWritesNothingThroughAnAgent(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	revoke := func(a *served, m *cluster.Member) string {
+		order := filepath.Join(a.t.TempDir(), "order.json")
+		a.command("revoke", "--owner", a.ownerDir(), "--key", m.Credential.Key.String(), "--out", order)
+		return order
+	}
+	narrow := func(a *served, m *cluster.Member) string {
+		dir := filepath.Join(a.t.TempDir(), "narrower")
+		rights := must(cluster.NewRights(nil, []string{"other/"}, 0)).WithSerial(cluster.Serial{Issued: 1 << 62, Chosen: 1 << 62})
+		expectError(a.t, nil, profiles.IssueNamed(a.cluster.File, dir, must(a.cluster.Owner()), m.Credential.Key, cluster.Worker, "", rights))
+		return filepath.Join(dir, cluster.CertificateName)
+	}
+	for name, c := range map[string]struct {
+		order  func(*served, *cluster.Member) string
+		keys   int
+		paused bool // so that it finds the writes in its socket before it can ask
+	}{"revoked": {revoke, *otherKeys, false}, "revoked unheard": {revoke, 0, true}, "narrowed unheard": {narrow, 0, true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			a := startApart(t)
+			a.greet(c.keys)
+			thief := a.enrol(cluster.Worker, nil, nil)
+			applies, commits, honest := a.dial(thief), a.dial(thief), a.worker()
+			long := stream.Options{HoldMs: 60_000, LeaseMs: 60_000}
+			stolen, kept := commits.hold(with(exclusive("committed"), long)), honest.hold(with(exclusive("kept"), long))
+			order := c.order(a, thief)
+			if c.paused {
+				a.cluster.Agents[0].Pause()
+			}
+			a.command("revoke", "--profile", a.cluster.ProfileOf(cluster.Operator), order)
+
+			apply, commit := make(pending, 1), make(pending, 1)
+			if applies.Send(&stream.Call{Kind: stream.Apply, Changes: []stream.Change{put("applied", "1")}}, apply) == nil {
+				defer func() { <-apply }()
+			}
+			if commits.Send(ending(stream.Commit, stolen, put("committed", "1")), commit) == nil {
+				defer func() { <-commit }()
+			}
+			others := []pending{honest.begin(ending(stream.Commit, kept, put("kept", "1"))), honest.begin(&stream.Call{Kind: stream.Apply, Changes: []stream.Change{put("paid", "1")}})}
+			time.Sleep(100 * time.Millisecond) // for them to reach the socket
+			a.cluster.Agents[0].Resume()
+			expectError(t, nil, errors.Join(<-others[0], <-others[1]))
+
+			direct := must(lockledger.Open(t.Context(), a.cluster.Profile(), lockledger.WithAgents()))
+			defer direct.Close()
+			for _, name := range []string{"applied", "committed"} {
+				if v := must(direct.Peek(t.Context(), name)).Value(name); v != nil {
+					t.Errorf("the key has %s %q", name, v)
+				}
+			}
+		})
+	}
+}
