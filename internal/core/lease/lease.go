@@ -81,6 +81,14 @@ func New(now time.Duration) *Timers {
 // Restarted gives the ledger's sessions time to rejoin, since the restart may have been an outage. What peers have counted is part of it.
 func (l *Timers) Restarted() { l.restarted = true }
 
+// Crossed lets the timers go on in the witness's next set, or each change would start a dead holder's lease afresh.
+// Sessions get time to find that set, as after an outage.
+func (l *Timers) Crossed(now time.Duration) {
+	l.RespiteAll(now)
+	l.Undone()
+	l.spare()
+}
+
 // Grace is the clock for what the leader owes.
 func (l *Timers) Grace() time.Duration { return l.grace.total }
 

@@ -33,7 +33,7 @@ func (l *Ledger) known() known {
 	}
 	ids := int(l.spent - l.firstID)
 	footprint := l.table.footprint.measure() + int64(ids)*perID + int64(l.ids.dates.len())*perDatePage + int64(l.traces.count)*perTrace
-	return known{l.rules, l.time, l.clock.today(), l.tickets, l.revoked, l.newest, l.table.len(), len(l.sessions), ids, len(l.ready) > 0, l.room.full, footprint, l.table.footprint.records, l.stop, l.freeze.state, l.undated, l.mostUndated()}
+	return known{l.rules, l.time, l.clock.today(), l.tickets, l.revoked, l.newest, l.table.len(), len(l.sessions), ids, len(l.ready) > 0 || l.putOff, l.room.full, footprint, l.table.footprint.records, l.stop, l.freeze.state, l.undated, l.mostUndated()}
 }
 
 // Tip is the last batch applied.

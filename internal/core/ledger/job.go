@@ -305,7 +305,7 @@ func (l *Ledger) runJob(req *request) {
 	}
 }
 
-// Deferred reports whether jobs wait only for the next batch.
+// Deferred reports whether jobs or grants wait only for the next batch.
 func (l *Ledger) Deferred() bool { return l.known().deferred }
 
 func (it *item) codeJob(c *codec.Coder, req *request) {

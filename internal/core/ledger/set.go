@@ -23,20 +23,37 @@ func (l *Ledger) fileFor(body *wire.Body) (*cluster.File, error) {
 }
 
 // enterSet starts a batch under its file, and notes the set's stop.
-func (l *Ledger) enterSet(file *cluster.File, body *wire.Body) {
+func (l *Ledger) enterSet(file *cluster.File, rules uint16, body *wire.Body) {
 	if file != l.file {
 		if file.Retention != l.file.Retention {
 			l.pastRetentions = append(l.pastRetentions, pastRetention{l.age, int64(l.file.Remembers())})
 		}
 		// Another retention must not lower the wear, or names that only some nodes have freed would come back.
 		wear := l.wear(&l.counters)
-		l.file, l.stop, l.allowance.stated = file, 0, nil
+		l.file, l.stop, l.allowance.stated = file, 0, l.statedFor(file, rules)
 		l.chains += wear - l.wear(&l.counters)
 		l.allowance.sum()
 	}
 	if _, stops := wire.StopFor(body.ViewChanges); stops && l.stop == 0 {
 		l.stop = uint64(l.work.index)
 	}
+}
+
+// statedFor moves the allowances of the witnesses that stay to their places in the next file. One that is down could not state its own again.
+func (l *Ledger) statedFor(next *cluster.File, rules uint16) (stated []statement) {
+	if !wire.AllowancesOutlastChanges.In(rules) {
+		return nil
+	}
+	for _, w := range next.Shards[l.shard].Witnesses {
+		var kept statement
+		for n, was := range l.file.Shards[l.shard].Witnesses {
+			if was.Key == w.Key {
+				kept = l.allowance.of(n)
+			}
+		}
+		stated = append(stated, kept)
+	}
+	return stated
 }
 
 // barUnenrolled bars the sessions whose certificates the file no longer accepts, and returns them.

@@ -15,6 +15,17 @@ import (
 // limit here lies below the one at which weigh drops a session, which leaves room for the answers to what it holds.
 //
 // A grant for which there is no room is stalled: its ticket keeps its place, and the queue behind it waits. The session is told Busy, and acknowledges at once.
+// So is one for which the batch has no time: a release of thousands of records can have a million readers behind it.
+
+// A batch makes about so many grants for its own operations, and as many for earlier ones. Each share takes under a tenth of a second.
+const grantsPerBatch = 2 * wire.MaxRecords
+
+// putsOffGrants reports whether that share is used up.
+func (l *Ledger) putsOffGrants() bool {
+	used := l.work.granted >= grantsPerBatch && l.has(wire.PacedGrants)
+	l.putOff = l.putOff || used
+	return used
+}
 
 func (l *Ledger) mostGranted() int { return l.work.limits.Unread - l.work.limits.Unread/8 }
 
@@ -89,13 +100,14 @@ func (l *Ledger) resumeStalled() {
 		return cmp.Or(cmp.Compare(l.stalls[a].since, l.stalls[b].since), a.stamp.Session.Compare(b.stamp.Session))
 	}) {
 		moved := false
-		for len(l.stalls[s].order) > 0 && l.resumeFirst(s) {
+		for len(l.stalls[s].order) > 0 && !l.putsOffGrants() && l.resumeFirst(s) {
 			moved = true
 		}
 		if moved && len(l.stalls[s].order) > 0 {
 			l.answer(s, wire.GuestOp, wire.Busy)
 		}
 	}
+	l.work.granted = 0
 }
 
 // resumeFirst reports whether it has ended a session's oldest stall. A client that leaves its replies unread for longer than its

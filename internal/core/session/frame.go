@@ -16,6 +16,7 @@ type sentFrame struct {
 	requests [2]int // by class
 	among    int    // the requests in flight as it left, with its own
 	leadsOn  bool   // a write waits for the answer to one of its reads
+	records  int    // of its wide requests
 	// The credit that it still takes, and all that was taken when it left.
 	values, ahead int
 }

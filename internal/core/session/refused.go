@@ -16,6 +16,7 @@ type refused struct {
 	taken    int        // of those that were last sent again, how many have not come back
 	pause    time.Duration
 	at       time.Duration
+	longAt   time.Duration // before this, no request that is longer than a frame is sent again
 }
 
 // ErrOverLimit is the ErrBusy of a request that would have had to wait for room, and not for a lock.
@@ -38,7 +39,10 @@ func (s *Session) overloaded(r *Request) {
 		f.at = s.now + f.pause
 	}
 	if r.retried {
-		f.taken--
+		// The log keeps each copy. So a long one rests for as long as it has waited, up to a second for each frame's worth.
+		if f.taken--; r.size() > frameBytes {
+			f.longAt = s.now + min(r.made.until(s.now), time.Duration(r.size())*longestRefusal/frameBytes)
+		}
 	}
 	r.attempt, f.requests = attempt{finished: r.finished, made: r.made}, append(f.requests, r)
 }
@@ -57,14 +61,16 @@ func (s *Session) stepRefused() time.Duration {
 	} else {
 		f.pause = max(min(2*f.pause, longestRefusal), answered)
 	}
-	f.requests = unfinished(f.requests)
-	n := 0
-	for bytes := 0; n < len(f.requests) && (n < 2*f.taken || bytes < frameBytes); n++ {
-		r := f.requests[n]
+	sent, bytes := 0, 0
+	f.requests = slices.DeleteFunc(unfinished(f.requests), func(r *Request) bool {
+		if sent >= 2*f.taken && bytes >= frameBytes || s.now < f.longAt && r.size() > frameBytes {
+			return false
+		}
 		s.Submit(r)
-		r.retried, bytes = true, bytes+r.size()
-	}
-	f.requests, f.taken, f.at = slices.Delete(f.requests, 0, n), n, s.now+f.pause
+		r.retried, sent, bytes = true, sent+1, bytes+r.size()
+		return true
+	})
+	f.taken, f.at = sent, s.now+f.pause
 	return f.at
 }
 

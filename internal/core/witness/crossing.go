@@ -53,7 +53,7 @@ func Cross(r *replica.Replica, c Crossing) (*Witness, error) {
 	w.standing.vouched, w.standing.late = c.Vouched, c.Vouched
 	if last := c.Last; last != nil {
 		w.now, w.started, w.signatures, w.carrier = last.now, last.now, last.signatures, last.carrier
-		w.diary.Diary = last.diary.Diary
+		w.diary.Diary, w.leases = last.diary.Diary, last.leases
 		return w, w.loadEvidence()
 	}
 	// A learner checks no signatures, so its checkpoint says nothing about those.

@@ -197,6 +197,10 @@ const (
 	PeeksInReceipts Feature = 6
 	// PeeksPassWaiters refuses a peek for replies that are unread, and no longer for its session's or its key's tickets.
 	PeeksPassWaiters Feature = 6
+	// PacedGrants leaves the readers behind a wide release to later batches, once a batch has granted its share.
+	PacedGrants Feature = 6
+	// AllowancesOutlastChanges keeps what a witness has stated of its memory when the cluster file changes.
+	AllowancesOutlastChanges Feature = 6
 	// PeeksTimed has audits and claims count peeks as reads. Earlier logs give the counts that they always have.
 	PeeksTimed Feature = 6
 	// DatedSends lets a record's send times follow the batch's date, which witnesses check, where log time is stale.

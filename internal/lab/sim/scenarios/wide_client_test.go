@@ -79,3 +79,55 @@ func TestWideEarlyCommitsTakeAFewStepsForEachRecord(t *testing.T) {
 		}
 	}
 }
+
+func TestWideRequestsLeaveTheirClientAFewAtATime(t *testing.T) {
+	w := newWorld(t, sim.Config{})
+	c, sent := w.AddClient(cluster.Worker, 0), 0
+	c.Get("first").AwaitEnd(time.Second)
+	w.Tap(func(p *sim.Packet) {
+		if f, ok := p.Message.(*wire.Frame); ok && p.From == c.Node {
+			var op wire.Op
+			_ = op.ReadEach(f.Ops, func() bool { sent += len(op.Claims); return true })
+		}
+	})
+	replies := w.Hold(sim.To(c.Node))
+	var last *sim.Call
+	for range 40 {
+		last = c.Acquire(wideClaims(sim.Shared)...)
+	}
+	if w.Run(100 * time.Millisecond); sent != wire.MaxRecords/wideRecords*wideRecords {
+		t.Errorf("%d records are unanswered", sent)
+	}
+	if replies.Release(); !last.AwaitGrant(time.Second) {
+		t.Error("the last is not granted:", last.Err)
+	}
+}
+
+func TestALongRequestThatWaitsForRoomIsSeldomLoggedAgain(t *testing.T) {
+	w := newWorld(t, sim.Config{})
+	w.File.Limits = func(uint16, uint64) cluster.Limits {
+		return cluster.Limits{Sessions: 100, Tickets: 100, Bytes: 1 << 26, Unread: 1 << 26, Silence: time.Hour}
+	}
+	holder := w.AddClient(cluster.Worker, 0)
+	held := holder.Acquire(wideClaims(sim.Exclusive)...)
+	held.AwaitGrant(time.Second)
+	var claims []wire.Claim
+	for i := range 2500 {
+		claims = append(claims, sim.Shared(fmt.Sprintf("%250d", i)))
+	}
+	c, copies := holder.Another(), 0
+	w.Tap(func(p *sim.Packet) {
+		if f, ok := p.Message.(*wire.Frame); ok && p.From == c.Node && len(f.Ops) > 1<<19 {
+			copies++
+		}
+	})
+	long := c.Acquire(claims...)
+	w.Run(2 * time.Second)
+	copies = 0
+	if w.Run(10 * time.Second); copies == 0 || copies > 3 {
+		t.Errorf("it is sent %d times in 10 s", copies)
+	}
+	if held.Release(); !long.AwaitGrant(11 * time.Second) {
+		t.Error("no grant:", long.Err)
+	}
+}
