@@ -24,20 +24,7 @@ func (g *Grant) unlessBlocked(ctx context.Context, wait func(context.Context) er
 	}
 	try, giveUp := context.WithCancel(ctx)
 	defer giveUp()
-	go func(c *Client, claims []wire.Claim) {
-		defer giveUp()
-		// Twice running, since after an outage of all shards one is back first.
-		for seen, check := 0, time.Tick(checkShardsEvery); seen < 2; {
-			select {
-			case <-try.Done():
-				return
-			case <-check:
-			}
-			if seen++; !c.blocked(claims) {
-				seen = 0
-			}
-		}
-	}(g.client, g.claims())
+	defer g.whenBlocked(giveUp)()
 	err := wait(try)
 	if errors.Is(err, context.Canceled) && ctx.Err() == nil {
 		return ErrUnavailable
@@ -45,14 +32,40 @@ func (g *Grant) unlessBlocked(ctx context.Context, wait func(context.Context) er
 	return err
 }
 
-// blocked reports whether the first of a request's shards answers, and a later one has long been out of reach.
-func (c *Client) blocked(claims []wire.Claim) bool {
-	var shards []uint16
-	for _, claim := range claims {
-		shards = append(shards, c.member.File.ShardOf(claim.Name))
+// whenBlocked calls f once the request is blocked, unless stop is called first.
+func (g *Grant) whenBlocked(f func()) (stop func()) {
+	stopped := make(chan struct{})
+	go func(c *Client, claims []wire.Claim) {
+		// Twice running, since after an outage of all shards one is back first.
+		for seen, check := 0, time.Tick(checkShardsEvery); seen < 2; {
+			select {
+			case <-stopped:
+				return
+			case <-check:
+			}
+			if seen++; !c.blocked(claims) {
+				seen = 0
+			}
+		}
+		f()
+	}(g.client, g.claims())
+	return func() { close(stopped) }
+}
+
+// shardsOf lists the claims' shards in order, each once.
+func (c *Client) shardsOf(claims []wire.Claim) []uint16 {
+	shards := make([]uint16, len(claims))
+	for i, claim := range claims {
+		shards[i] = c.member.File.ShardOf(claim.Name)
 	}
 	slices.Sort(shards)
-	return !c.shard(shards[0]).session.Stalled() && slices.ContainsFunc(slices.Compact(shards)[1:], func(n uint16) bool {
+	return slices.Compact(shards)
+}
+
+// blocked reports whether the first of a request's shards answers, and a later one has long been out of reach.
+func (c *Client) blocked(claims []wire.Claim) bool {
+	shards := c.shardsOf(claims)
+	return !c.shard(shards[0]).session.Stalled() && slices.ContainsFunc(shards[1:], func(n uint16) bool {
 		s, down := c.shard(n), make(chan bool, 1)
 		return s.session.Stalled() && s.loop.Do(func() { down <- s.session.OutOfReach() }) && <-down
 	})

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"math"
 	"time"
 
@@ -58,14 +57,15 @@ func (g *Grant) peek(ctx context.Context) error {
 	} else if g.saw(first); first.sight.Home == nil {
 		return nil
 	}
-	switch _, err := c.ask(ctx, first.sight.Home.Shard, wire.Op{Verb: wire.IsOpen, Across: &wire.Across{Home: *first.sight.Home}}); {
-	case errors.Is(err, ErrBusy): // it has not decided
-		return nil
-	case !errors.Is(err, session.ErrNoSession):
-		return err
-	}
 	peek.Name = bytes.Clone(name) // so that a trail keeps the first sight beside the last
 	for pause := firstPeekPause; ; pause = min(2*pause, longestPeekPause) {
+		// The home is asked each time, since a pin can be granted before its home's request has arrived.
+		switch _, err := c.ask(ctx, first.sight.Home.Shard, wire.Op{Verb: wire.IsOpen, Across: &wire.Across{Home: *first.sight.Home}}); {
+		case errors.Is(err, ErrBusy): // it has not decided
+			return nil
+		case !errors.Is(err, session.ErrNoSession):
+			return err
+		}
 		if next, err := c.ask(ctx, shard, peek); err != nil {
 			return err
 		} else if g.saw(next); next.sight.Outlasts(&first.sight) {
@@ -130,8 +130,6 @@ func (c *Client) ask(ctx context.Context, shard uint16, op wire.Op) (*question, 
 		return nil, ErrClosed
 	case <-ctx.Done():
 	}
-	if s.loop.Do(func() { s.session.Unask(&q.Request) }); s.session.Stalled() {
-		return nil, fmt.Errorf("%w (%w)", ErrUnavailable, ended(ctx))
-	}
-	return nil, ended(ctx)
+	s.loop.Do(func() { s.session.Unask(&q.Request) })
+	return nil, endedWaiting(ctx, s.session.Stalled())
 }

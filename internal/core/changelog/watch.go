@@ -159,12 +159,18 @@ func (s *Server) Watch(from core.Peer, argument []byte) {
 	} else if l != nil && (l.rights != from.Rights || q.Kind == feed.PollWatch && q.Polled != l.polled) {
 		w.drop(l)
 	}
-	if l == nil || l.dropped {
+	switch {
+	case l == nil || l.dropped:
 		s.tell(from, feed.Watched{Gone: true})
-	} else if l.asked = s.view.Now(); q.Kind != feed.PollWatch {
+	case q.Kind == feed.PollWatch:
+		if l.poller, l.asked = &from, s.view.Now(); len(l.pending) > 0 {
+			w.due = append(w.due, l)
+		}
+	default:
+		if l.poller == nil { // or frequent edits would keep a poll unanswered, and its client would see an outage
+			l.asked = s.view.Now()
+		}
 		s.edit(from, l, &q)
-	} else if l.poller = &from; len(l.pending) > 0 {
-		w.due = append(w.due, l)
 	}
 }
 

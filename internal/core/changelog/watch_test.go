@@ -108,6 +108,16 @@ func TestAWatcherGetsEachWriteToItsNamesAndNoOther(t *testing.T) {
 	}
 }
 
+func TestEditsPutOffNoPollsAnswer(t *testing.T) {
+	c := startWatching().open(1, 1, cluster.Rights{}, "a")
+	c.poll()
+	c.now += pollPatience / 2
+	c.send(feed.EditWatch, []string{"b"}, nil)
+	c.hears(t, "", "") // the opening and the edit
+	c.now += pollPatience / 2
+	c.hears(t, "")
+}
+
 func TestAListThatMayHaveMissedAWriteIsGone(t *testing.T) {
 	for why, lose := range map[string]func(*watcher){
 		"an answer was lost":       func(c *watcher) { c.poll(); c.commit(1, "a"); c.run(); c.polled--; clear(c.told) },

@@ -37,8 +37,7 @@ type usage struct {
 
 // Plan is how one Apply goes about its attempts.
 type Plan struct {
-	Posts bool   // they may be for SubmitToPost
-	Home  uint16 // if they are
+	Posts bool // they are for SubmitToPost
 
 	homes    *Homes
 	followed []followed
@@ -58,7 +57,7 @@ func (h *Homes) Begin(shardOf func([]byte) uint16, apply *session.Request) Plan 
 	if !mayPost {
 		return p
 	}
-	p.Home, claims = last, claims[wire.IDs(claims):]
+	claims = claims[wire.IDs(claims):]
 	if p.Posts = slices.ContainsFunc(claims, func(c wire.Claim) bool {
 		return bytes.Contains(c.Name, []byte(cluster.LastShardTag)) && shardOf(c.Name) == last
 	}); p.Posts {

@@ -83,8 +83,12 @@ func (l *leg) Waits() {
 	r := l.whole
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	silentOpen := l.n == 0 && r.post != nil && l.session().Stalled() // its pins are in lower shards, and keep their places
-	if l.waited = true; r.phase == acquiring && !l.givenBack && !silentOpen {
+	switch l.waited = true; {
+	case r.phase != acquiring || l.givenBack:
+	case l.n == 0 && r.post != nil && l.session().Stalled():
+		// Its pins are in lower shards, and keep their places. But only the home could free a dead worker's, so no more are asked for until it answers.
+		r.inOrder = true
+	default:
 		r.giveBack(l.n + 1)
 	}
 }

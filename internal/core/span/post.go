@@ -25,6 +25,7 @@ type post struct {
 
 	waits     bool // it has not run at once
 	withdrawn bool
+	orphaned  bool  // its pins are left to the witnesses
 	full      error // a pin's shard has no room for its writes
 }
 
@@ -134,7 +135,7 @@ func (p *post) ran() {
 		l.writes = nil
 	}
 	saved := len(j.Writes) == 0 || r.places[j.Writes[0].Claim].leg == 0 // the refusal, if there is one to save
-	switch gone := r.lost || r.call.left || !r.legs[0].open; {
+	switch gone := r.lost || r.call.left || p.orphaned || !r.legs[0].open; {
 	case j.Verdict == job.Done:
 		r.undecided(p.full)
 	case len(j.Writes) == 0 || saved && (r.trail == nil || gone):
@@ -153,7 +154,31 @@ func (p *post) ran() {
 func (p *post) withdraw() {
 	if home := p.whole.legs[0]; p.whole.phase == posting && !p.withdrawn {
 		p.withdrawn = true
-		home.do(func() { home.session().Release(&p.request) })
+		home.do(func() {
+			home.session().Release(&p.request)
+			p.whole.mu.Lock()
+			defer p.whole.mu.Unlock()
+			p.orphanIfUnanswered()
+		})
+	}
+}
+
+// WithdrawPost is Release for a caller who goes on waiting to hear whether the post has run.
+func (r *Request) WithdrawPost() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.post.withdraw()
+}
+
+// orphanIfUnanswered leaves a withdrawn post's pins to the witnesses if its home is silent. They may hear the home when this worker does not.
+func (p *post) orphanIfUnanswered() {
+	r := p.whole
+	if r.phase != posting || !p.withdrawn || p.orphaned || !r.legs[0].session().Stalled() {
+		return
+	}
+	p.orphaned = true
+	for _, l := range r.legs[1:] {
+		l.do(func() { l.session().Orphan(&l.request) })
 	}
 }
 
@@ -162,6 +187,7 @@ func (p *post) Waits() {
 	p.whole.mu.Lock()
 	defer p.whole.mu.Unlock()
 	p.waits = true
+	p.orphanIfUnanswered()
 }
 
 // Posting implements session.Leg.

@@ -127,7 +127,7 @@ var mutants = []mutant{
 	{across + "forget before every pin is written", "core/span/span.go", "r.all(func(l *leg) bool { return l.saved })", "true"},
 	{across + "ignore what a step cites", "core/ledger/cut.go", "add(s.cites, id)", "add(s.cites[:0], id)"},
 	{across + "post to a lower shard than a pin's", "core/span/span.go", "slices.Compact(shards); posts", "slices.Compact(shards); posts && false"},
-	{across + "give up a post's place while its home is slow", "core/span/locking.go", " && !silentOpen", " && (silentOpen || true)"},
+	{across + "give up a post's place while its home is slow", "core/span/locking.go", "r.post != nil && l.session().Stalled():", "r.post != nil && false:"},
 	{across + "give up a post's place in an outage", "core/session/lease.go", "!r.awaitsPost() && ", ""},
 	{across + "give up a post's place for lack of room", "core/ledger/posts.go", "home := l.homeFor(s, plan.Post)", "home := l.homeFor(s, plan.Post)\nif !l.takesRoomFor(home, plan.Post.Legs) { l.result.Writes = nil; return }"},
 	{across + "answer full before a post's conditions", "core/span/span.go", "r.post.sendInVain(err)", "r.release(err)"},

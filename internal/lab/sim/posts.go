@@ -41,6 +41,9 @@ func (c *Client) Post(changes ...Change) *Call {
 // Post runs the job of a call that Client.Post has begun, and that is granted.
 func (c *Call) Post() { c.client.Do(c.shard, func() { c.span.Post(c.Request.Job, 0) }) }
 
+// WithdrawPost is what a client does to a posted job whose time is up.
+func (c *Call) WithdrawPost() { c.client.Do(c.shard, c.span.WithdrawPost) }
+
 // workPosts runs one such worker's jobs, one after the other.
 func (r *run) workPosts(c *Client) {
 	r.next(c, func() {

@@ -350,3 +350,55 @@ func TestAPostKeepsItsPlaceWhileItsHomeRunsOutOfRoom(t *testing.T) {
 		t.Errorf("a later read has passed the job, which has ended: %v, with %v", call.Ended, call.Err)
 	}
 }
+
+// cutOff holds back all that passes between the worker and the last shard.
+func (p *posting) cutOff() (heal func()) {
+	return p.Hold(func(k *sim.Packet) bool { return k.Shard == 2 && (k.From == p.worker.Node || k.To == p.worker.Node) }).Release
+}
+
+func TestAWithdrawnPostFreesItsPinsWithoutItsHomesAnswer(t *testing.T) {
+	for name, c := range map[string]struct {
+		silentFor time.Duration // before it is withdrawn
+		runs      bool
+	}{
+		"its home has just fallen silent": {0, false},
+		"its home has long been silent":   {2 * wire.MinLease, false},
+		"it has run unheard":              {0, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newPosting(t)
+			holder, call := hold(t, p.other, p.names[2]), p.worker.Post(addOne(p.names...)...)
+			p.Run(time.Second)
+			heal, want := p.cutOff(), ""
+			if p.Run(c.silentFor); c.runs {
+				holder.Release()
+				want = "1"
+			}
+			call.WithdrawPost()
+			if got := p.whole(p.other, p.names[:2]); got != want {
+				t.Fatalf("the pins' records have %q", got)
+			}
+			holder.Release()
+			if heal(); c.runs {
+				p.runs(call, job.Done)
+			} else {
+				p.fails(call, session.ErrLost)
+			}
+			if got := p.whole(p.other, p.names); got != want {
+				t.Errorf("the records end with %q", got)
+			}
+		})
+	}
+}
+
+func TestAPostTakesNoPinWhileItsHomeIsKnownToBeSilent(t *testing.T) {
+	p := newPosting(t)
+	heal := p.cutOff()
+	p.worker.Get(p.names[2])
+	p.Run(time.Second)
+	call := p.worker.Post(addOne(p.names...)...)
+	p.Run(time.Second)
+	hold(t, p.other, p.names[0]).Release()
+	heal()
+	p.runs(call, job.Done)
+}
