@@ -11,8 +11,9 @@ A session with 2 KiB unanswered greets them as soon as a frame is 10 ms late, an
 
 **Tests.** `TestAWorkersOwnFullUplinkIsNotClaimed`, which also has the provider charged if only the link to it is thin.
 
-**Cost.** Up to three greetings a second from a session with late and long frames, and one for each frame while its links lag. A crowd sends none.
+**Cost.** Up to three greetings a second from a session with late and long frames, and one for each frame while its links lag. A crowd sends none, nor does a session whose window is full.
 A leader that can make the witnesses answer late now has twice that time excused. A [flood of batches](altered-coordinator-bursts-void-the-claim.md) gains nothing by that.
 
 **What failed.** Without the time afterwards, the claim still had up to 4 such replies a minute: the leader's copy was often the last to leave. With it, the most that any reply was charged in two runs was 30 ms.
 Greeting behind every late frame also cured [a short outage](claim-charges-the-banks-delay.md). But that page shows how such greetings fill a thin link and cost locks, so small frames get none.
+The early greeting first went out while the client's window was full too. It then spoiled the greetings by which the window tells a queue from a longer path, and `TestAnOverloadOfLocksKeepsItsGoodput` fell from 92% to 84%.

@@ -59,7 +59,8 @@ func (s *Session) timeOwnLinks() time.Duration {
 	if len(s.frames) == 0 || s.bytes < greetBehind || s.rounds.least == 0 || s.outbox.crowd.large() {
 		return s.never()
 	}
-	if r.overdue > 0 || q.since != 0 || q.ended > s.frames[len(s.frames)-1].at { // they have been asked already
+	// They have been asked already, or will be in sound, whose timing another greeting would spoil.
+	if r.overdue > 0 || q.since != 0 || q.ended > s.frames[len(s.frames)-1].at || s.outbox.crowded {
 		return s.never()
 	}
 	due := s.frames[0].at + s.lateAfter()
