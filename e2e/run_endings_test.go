@@ -149,3 +149,26 @@ func TestNobodyIsToldThatAStartedJobNeverRan(t *testing.T) {
 		e.ask(false, []int{66}, lockledger.ErrTooOld)
 	})
 }
+
+// Only the last shard has forgotten the jobs' date, so some of their ids are new and their marks too old.
+func TestACallOffAndTheNextDeliveryAgreeThatAJobIsTooOld(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	const retention = time.Second
+	ctx, cancel := context.WithTimeout(t.Context(), liar.LapsesWithin(retention)+2*patience)
+	defer cancel()
+	cl := ownCluster(t, t.TempDir(), "--witnesses", "3", "--coordinators", "1", "--shards", "2", "--retention", retention.String())
+	c, issued := open(ctx, t, cl.profile()), time.Now()
+	_, err := c.Apply(ctx, lockledger.Once("{last-8452112}/paid").Issued(issued), lockledger.Add("{last-8452112}/fees", 1))
+	must(t, err)
+	time.Sleep(liar.LapsesWithin(retention))
+	for n := range 40 {
+		id, want := lockledger.Once(fmt.Sprint("job/", n)).Issued(issued), lockledger.ErrCalledOff
+		if err := c.CallOff(ctx, id); err != nil {
+			want = lockledger.ErrTooOld
+			wantError(t, err, want)
+		}
+		_, err := c.Apply(ctx, id, lockledger.Add("acct", 1))
+		wantError(t, err, want)
+	}
+}
