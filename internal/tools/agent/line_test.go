@@ -213,7 +213,7 @@ func TestWideWaitersCannotFillALocalAgent(t *testing.T) {
 	s.settle()
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
-	expect(t, connect.CodeUnavailable, second(a.Get(ctx, &agentpb.GetRequest{Names: wide})))
+	expect(t, connect.CodeUnavailable, second(a.Acquire(ctx, &agentpb.AcquireRequest{Exclusive: wide})))
 	s.expect(nil, with(get("free"), stream.Options{Label: "holder"}))
 	s.expect(nil, ending(stream.Release, g))
 	s.Close()

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/host/agentlink"
 )
 
@@ -27,7 +28,7 @@ func widthOf(c *call) int64 {
 	if c.Claims() <= fewRecords {
 		return 0
 	}
-	return int64(c.Claims())
+	return int64(min(c.Claims(), lockledger.MaxRecords)) // so that a request which is too large is told that
 }
 
 // room counts what all callers have open: calls that wait, and grants until their locks go back.
