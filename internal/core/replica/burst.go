@@ -44,11 +44,11 @@ func (r *Replica) watchGrowth() {
 	g.added, g.seen = g.added+float64(footprint-g.seen), footprint
 }
 
-// givesWay reports whether checkpoints and supplements wait for a burst to end. They stop waiting once a start would have much to replay,
-// or the disk needs twice the records' room, since it is sure to hold little more beside the next checkpoint.
+// givesWay reports whether checkpoints and supplements wait for a burst to end. They stop waiting once room is short, a start would have much to replay,
+// or the last checkpoint and the log since are twice the records.
 // Records that the burst adds do not count, or an import would never be saved.
 func (r *Replica) givesWay() bool {
-	return r.growth.bursts() && r.unsaved().tail < longestWait*r.CheckpointAfter && r.needed() < 2*r.growth.footprint
+	return r.growth.bursts() && !r.room.short && r.unsaved().tail < longestWait*r.CheckpointAfter && r.needed() < 2*r.growth.footprint
 }
 
 // outgrowsCheckpoints reports whether a quarter of the records have come within the last minute or so, as in an import.

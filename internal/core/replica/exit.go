@@ -1,5 +1,11 @@
 package replica
 
+import (
+	"errors"
+
+	"github.com/lockledger/lockledger/internal/core"
+)
+
 // SaveAtExit writes a checkpoint if that is quicker than the replay which it
 // spares the next start. It blocks. The core and its work must have ended for good.
 func (r *Replica) SaveAtExit() error {
@@ -25,7 +31,9 @@ func (r *Replica) SaveAtExit() error {
 	}
 	defer w.Abort() // unless the owner lets it be committed
 	w.Hurry()
-	if err := r.Ledger.Save(w.Write); err != nil {
+	if err := r.Ledger.Save(w.Write); errors.Is(err, core.ErrNoRoom) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	if commit := r.owner.Commit(w, index); commit != nil {

@@ -4,6 +4,8 @@
 package replica
 
 import (
+	"time"
+
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/core/ledger"
@@ -31,7 +33,7 @@ type Config struct {
 	Recorder Recorder
 	// Budget is the node's. Zero means core.Ample.
 	Budget core.Budget
-	// Gauge is told the ledger's footprint in a witness's turn, and must not block. Nil means that there is no limit.
+	// Gauge is told the ledger's footprint in the core's turn, and must not block. Nil means that there is no limit.
 	Gauge func(footprint int64) core.Fill
 }
 
@@ -106,6 +108,8 @@ type Replica struct {
 
 	backlog // since the last saves began
 	growth  growth
+	room    room
+	retryAt time.Duration // of a checkpoint that did not fit the disk
 	// At most one of these has not been abandoned.
 	saving, supplementing *save
 	lastSupplement        int64 // its size

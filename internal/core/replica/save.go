@@ -30,6 +30,8 @@ const (
 	restPerWrite = 3
 	// longestRest is for a disk that has hung, and works again.
 	longestRest = time.Second
+	// A checkpoint that did not fit is tried again after this many times as long as it took, since it held batches back.
+	restPerRefusal = 10
 )
 
 // save is a checkpoint or a supplement of the node's own, while it is written.
@@ -43,6 +45,9 @@ type save struct {
 	due      time.Duration
 	rested   time.Duration // when its rest ends
 	size     int64         // so far
+	onDisk   progress
+	began    time.Duration
+	pace     *pace // of the log beside a checkpoint, once room is short
 }
 
 func (c *save) abort() error {
@@ -69,21 +74,31 @@ func (r *Replica) open(c *save, open func() (core.StateWriter, error)) {
 
 // forSave is onDisk for a save. If the store can do without that, it ends in the next step.
 func (r *Replica) forSave(c *save, work func() error, done func()) {
-	var refused bool
+	var refusal error
 	supplement := c == r.supplementing
 	r.timedOnDisk(&c.busy, func() error {
 		err := work()
-		if refused = supplement && errors.Is(err, core.ErrGone); refused {
-			return nil
+		if errors.Is(err, core.ErrNoRoom) || supplement && errors.Is(err, core.ErrGone) {
+			refusal, err = err, nil
 		}
 		return err
 	}, func(took time.Duration) {
-		if c.rested = r.env.Now() + min(restPerWrite*took, longestRest); refused {
-			c.covers = backlog{} // or it would be due again at once
-			r.abandon(c)
+		if c.rested = r.env.Now() + min(restPerWrite*took, longestRest); refusal != nil {
+			r.refused(c, refusal)
 		}
 		done()
 	})
+}
+
+// refused gives up a save that the store would not take. The node goes on, since later batches may shrink the state, or the disk may grow.
+func (r *Replica) refused(c *save, why error) {
+	if now := r.env.Now(); c == r.saving {
+		r.env.Log().Error("the checkpoint does not fit, so no log can be dropped; enlarge the disk", "err", why)
+		r.retryAt = now + max(restPerRefusal*(now-c.began), longestRest)
+	} else {
+		c.covers = backlog{} // or it would be due again at once
+	}
+	r.abandon(c)
 }
 
 // abandon lets the ledger go on without a save, which may be nil. What it would have covered is then due again.
@@ -116,7 +131,7 @@ func (r *Replica) stepSave(c *save) {
 		if certified {
 			r.commit(c)
 		}
-	case !waits && r.mayWrite(c, crowded || c.size < r.owed(c)):
+	case !waits && r.mayWrite(c, crowded || c.size < r.owed(c) || r.outpacesCheckpoint()):
 		r.writeChunks(c)
 	}
 }
@@ -143,7 +158,11 @@ func (r *Replica) writeChunks(c *save) {
 	now := r.env.Now()
 	c.due = min(max(c.due, now-c.timeFor(mostPerStep)), now)
 	var chunks [][]byte
-	for goal := min(r.owed(c), c.size+mostToKeepUp); (c.due <= now || c.size < goal) && !c.written; {
+	goal, hurries := min(r.owed(c), c.size+mostToKeepUp), c == r.saving && r.outpacesCheckpoint()
+	if hurries {
+		goal = c.size + mostToKeepUp
+	}
+	for (c.due <= now || c.size < goal) && !c.written {
 		next, last, err := c.snapshot.Next()
 		if c.written = last; err != nil {
 			return
@@ -153,7 +172,11 @@ func (r *Replica) writeChunks(c *save) {
 		}
 		chunks = append(chunks, next...)
 	}
+	c.onDisk.since = now
 	r.forSave(c, func() error {
+		if w, is := c.writer.(core.CheckpointWriter); is && hurries {
+			w.Hurry()
+		}
 		for _, chunk := range chunks {
 			if err := c.writer.Write(chunk); err != nil {
 				return err
@@ -161,6 +184,7 @@ func (r *Replica) writeChunks(c *save) {
 		}
 		return nil
 	}, func() {
+		c.onDisk.bytes, c.onDisk.took = c.size, c.onDisk.took+r.env.Now()-now
 		c.snapshot.Reuse(chunks)
 		r.wrote()
 	})

@@ -24,7 +24,7 @@ type rota struct {
 // round, so that no witness's log grows long. One that is behind or has yet to
 // rejoin writes none: it should catch up, and may have to send a live snapshot.
 func (w owner) MaySave(times int64) bool {
-	if w.rota.urgent = times >= replica.Overdue || w.logFillsItsRoom(); w.rota.urgent {
+	if w.rota.urgent = times >= replica.Overdue; w.rota.urgent {
 		return true
 	}
 	others := w.count(func(p *peer) bool { return w.up(p) && p.Saving })
@@ -56,7 +56,7 @@ func (w *Witness) saveFor(peer core.Peer, m *wire.Fetch) {
 // putOffCheckpoint gives up the one under way if the witness has fallen far behind. Catching up
 // changes records faster than a checkpoint takes their old state, so it would wait for the disk.
 func (w *Witness) putOffCheckpoint() {
-	if w.Saving() && !w.rota.urgent && w.behindBy(wire.MaxUnsettled) {
+	if w.Saving() && !w.rota.urgent && !w.ShortOfRoom() && w.behindBy(wire.MaxUnsettled) {
 		w.AbandonCheckpoint()
 	}
 }
@@ -71,12 +71,4 @@ func (w owner) Commit(writer core.StateWriter, index uint64) func() error {
 		return nil
 	}
 	return w.changes.Before(w.commitChecked(writer, index), index)
-}
-
-// logFillsItsRoom reports whether the log is as long as the shard's part of the limit on
-// records. The disk is sure to hold no more than that, so no turn is worth waiting for.
-func (w *Witness) logFillsItsRoom() bool {
-	fill := w.room.fill
-	part := float64(w.Ledger.Footprint()+1) / float64(fill.Data+1)
-	return fill.Limit > 0 && float64(w.Logged()) >= part*float64(fill.Limit)
 }

@@ -95,12 +95,18 @@ func (w *Witness) excuseLeader() {
 		e.owed = owed{tip, w.now}
 	}
 	recent := w.now-e.owed.since < excuseLimit
-	if w.round.busy() || w.disk.writing != nil || recent && w.quorumLacks(tip) {
+	if w.round.busy() || w.disk.writing != nil || w.keepsBatchWaiting() || recent && w.quorumLacks(tip) {
 		e.heard = w.now
 	}
 	if recent && w.quorumLacks(e.owed.Position) {
 		e.settled = w.now
 	}
+}
+
+// keepsBatchWaiting reports whether the leader has sent the next batch in full, and it waits for this witness's disk.
+func (w *Witness) keepsBatchWaiting() bool {
+	next := w.round.pending[w.Ledger.Tip().Index+1]
+	return next != nil && next.came != 0 && !w.Ledger.Busy() && w.Congested()
 }
 
 // quorumLacks reports whether f+1 witnesses in good standing are up, but have

@@ -13,10 +13,10 @@ func TestTheGaugeAddsUpShardsAndTakesTheTighterLimit(t *testing.T) {
 		memory, used, free int64
 		want               core.Fill
 	}{
-		{1088, 100, 50_000, core.Fill{Limit: 512, Of: "memory", ByMemory: 512}},
-		{64, 100, 50_000, core.Fill{Limit: 8, Of: "memory", ByMemory: 8}},
-		{50_000, 28, 600, core.Fill{Limit: 100, Of: "disk", ByMemory: 24_968}},
-		{50_000, 328, 0, core.Fill{Limit: 100, Of: "disk", ByMemory: 24_968}}, // old log has taken the room
+		{1088, 100, 50_000, core.Fill{Limit: 512, Of: "memory", ByMemory: 512, Allowance: 128}},
+		{64, 100, 50_000, core.Fill{Limit: 8, Of: "memory", ByMemory: 8, Allowance: 2}},
+		{50_000, 28, 600, core.Fill{Limit: 100, Of: "disk", ByMemory: 24_968, Allowance: 24}},
+		{50_000, 328, 0, core.Fill{Limit: 100, Of: "disk", ByMemory: 24_968, Allowance: 24}}, // old log has taken the room
 	} {
 		n := &node{shards: []*shard{{}, {}}}
 		n.memory.Store(c.memory * mib)
@@ -25,8 +25,12 @@ func TestTheGaugeAddsUpShardsAndTakesTheTighterLimit(t *testing.T) {
 		}
 		n.gauge(n.shards[0], 3)
 		c.want.Data, c.want.Limit, c.want.ByMemory = 7, c.want.Limit*mib, c.want.ByMemory*mib
-		c.want.Allowance = max(c.memory-64, c.memory/4) * mib / 8 // whatever the disk
-		if got := n.gauge(n.shards[1], 4); got != c.want {
+		c.want.Allowance *= mib
+		got := n.gauge(n.shards[1], 4)
+		if disk := (2*c.used + c.free) * mib; got.Disk < disk/2-65*mib || got.Disk > disk/2-63*mib {
+			t.Errorf("one of two empty shards has %d bytes of a disk of %d", got.Disk, disk)
+		}
+		if got.Disk = 0; got != c.want {
 			t.Errorf("got %+v, want %+v", got, c.want)
 		}
 	}

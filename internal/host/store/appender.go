@@ -22,11 +22,21 @@ type appender struct {
 	hurried  bool
 }
 
+// step is how much it writes before it waits for the disk. Where each wait is long, only long steps are fast.
+func (w *appender) step() int {
+	if w.hurried {
+		return 8 * stepBytes
+	}
+	return stepBytes
+}
+
+func (w *appender) flushSteps() error { return w.flush(len(w.buf) / w.step() * w.step()) }
+
 // flush sends n bytes to the disk in small steps. Left to the kernel they would
 // go in one burst, with every sync of a log waiting behind it.
 func (w *appender) flush(n int) error {
 	s := w.store
-	for piece := range slices.Chunk(w.buf[:n], stepBytes) {
+	for piece := range slices.Chunk(w.buf[:n], w.step()) {
 		size := int64(len(piece))
 		if now := s.now(); !w.hurried {
 			s.pause(w.nextStep - now)

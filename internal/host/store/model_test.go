@@ -155,7 +155,9 @@ func (w *world) step() error {
 	case n < 13:
 		err = w.write()
 	case n < 16:
-		err = w.checkpoint()
+		if err = w.checkpoint(); errors.Is(err, core.ErrNoRoom) {
+			return nil // the store goes on as it was
+		}
 	case n < 17:
 		err = w.changeEvidence()
 	default:

@@ -24,6 +24,36 @@ func (s *Store) makeRoom(growth int64) error {
 	})
 }
 
+// fits makes room for a file to grow, and reports whether that leaves the log some for its next writes.
+func (s *Store) fits(growth int64) (bool, error) {
+	if growth <= 0 {
+		return true, nil
+	}
+	if err := s.makeRoom(max(growth-s.opts.SegmentBytes, 0)); err != nil { // which frees two segments more
+		return false, err
+	}
+	free, err := s.dir.Free()
+	return free-growth >= s.opts.SegmentBytes/8, s.fail(err)
+}
+
+// LogBytes implements core.Store.
+func (s *Store) LogBytes() (bytes int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, g := range s.segments[s.firstNeeded():] {
+		bytes += g.end
+	}
+	return bytes
+}
+
+// firstNeeded is the place of the oldest segment that a start needs. The caller holds s.mu.
+func (s *Store) firstNeeded() int {
+	if i := s.find(s.checkpoint.number + 1); i < len(s.spans) {
+		return int(s.spans[i].segment.number - s.segments[0].number)
+	}
+	return len(s.segments) - 1
+}
+
 // Neighbours are stores that may share a disk. One that is short of room has the others look at theirs.
 // It does not wait for them, since theirs may be another disk, and hung.
 type Neighbours struct {

@@ -21,7 +21,8 @@ type supplements struct {
 	chunks []chunkRange
 	end    int64 // where the next begins, or zero for the first
 	tag    int64 // of the last
-	users  int   // that write or read them, and need the file as it is
+	users  int   // that write or read them, and need the file
+	writer bool  // one of those writes, and can do without them
 	closed bool  // they were dropped, so the next would lack those before it
 }
 
@@ -101,15 +102,19 @@ func (s *Store) useSupplements(index uint64) (c *checkpoint, done func(), _ erro
 }
 
 // dropSupplements cuts a file back to its checkpoint, and reports whether any had more.
+// That ends one that is being written, since it may rest for as long as a burst fills the disk with log.
 func (s *Store) dropSupplements() (bool, error) {
 	s.mu.Lock()
-	i := slices.IndexFunc(s.checkpoints, func(c *checkpoint) bool { return c.supplements.users == 0 && c.room > fileHeaderSize+c.size })
+	i := slices.IndexFunc(s.checkpoints, func(c *checkpoint) bool {
+		p := &c.supplements
+		return p.users == 0 && c.room > fileHeaderSize+c.size || p.users == 1 && p.writer && !p.closed
+	})
 	if i < 0 {
 		s.mu.Unlock()
 		return false, nil
 	}
 	c := s.checkpoints[i]
-	c.supplements, c.room = supplements{closed: true}, fileHeaderSize+c.size
+	c.supplements, c.room = supplements{closed: true, users: c.supplements.users}, fileHeaderSize+c.size
 	s.mu.Unlock()
 	f, err := s.dir.Open(c.name())
 	if err != nil {
@@ -146,6 +151,9 @@ func (s *Store) NewSupplement(index uint64, to core.Supplemented) (core.StateWri
 		done()
 		return nil, s.fail(err)
 	}
+	s.mu.Lock()
+	c.supplements.writer = true
+	s.mu.Unlock()
 	seal := record{synced: int64(s.rand() | 1), index: to.Index, body: le.AppendUint64(le.AppendUint64(nil, uint64(p.tag)), uint64(to.Logged))}
 	return &supplementWriter{appender: appender{store: s, file: f, written: fileHeaderSize + offset, room: room}, c: c, done: done, seal: seal, offset: offset}, nil
 }
@@ -160,13 +168,16 @@ func (w *supplementWriter) add(r record) error {
 	if err := errors.Join(s.failed(), s.makeRoom(growth)); err != nil {
 		return err
 	}
+	s.mu.Lock()
+	dropped := w.c.supplements.closed
+	s.mu.Unlock()
 	if room, err := s.room(); err != nil {
 		return s.fail(err)
-	} else if room < growth {
+	} else if room < growth || dropped {
 		return fmt.Errorf("no room for a supplement: %w", core.ErrGone)
 	}
 	w.buf, w.offset = r.append(w.buf, w.c.salt, w.offset), w.offset+r.size()
-	return w.flush(len(w.buf) / stepBytes * stepBytes)
+	return w.flushSteps()
 }
 
 func (w *supplementWriter) Write(chunk []byte) error {
@@ -195,7 +206,9 @@ func (w *supplementWriter) finish(k kind) error {
 	}
 	w.store.mu.Lock()
 	defer w.store.mu.Unlock()
-	w.c.supplements.add(w.seal, offset, w.chunks)
+	if !w.c.supplements.closed {
+		w.c.supplements.add(w.seal, offset, w.chunks)
+	}
 	return nil
 }
 
@@ -205,7 +218,7 @@ func (w *supplementWriter) Abort() {
 	}
 	_ = w.file.Close() // what matters has been synced
 	w.store.mu.Lock()
-	w.c.room = w.room
+	w.c.room, w.c.supplements.writer = w.room, false // if it was dropped, it may have written on, and is cut back again
 	w.store.mu.Unlock()
 	w.done()
 	w.done = nil

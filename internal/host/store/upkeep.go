@@ -107,15 +107,12 @@ func (s *Store) dropSegment(room int64) *segment {
 	if len(s.segments) == 0 {
 		return nil
 	}
-	g, needed := s.segments[0], s.current()
-	if i := s.find(s.checkpoint.number + 1); i < len(s.spans) {
-		needed = s.spans[i].segment
-	}
-	if g == needed {
+	g, older := s.segments[0], s.segments[:s.firstNeeded()]
+	if len(older) == 0 {
 		return nil
 	}
 	var retained int64
-	for _, old := range s.segments[:needed.number-g.number] {
+	for _, old := range older {
 		retained += max(old.size, old.end)
 	}
 	hasBatches := len(s.spans) > 0 && s.spans[0].segment == g

@@ -52,7 +52,7 @@ func TestHungPeerDoesNotLetTheLogOutgrowItsRoom(t *testing.T) {
 	const limit = records * wire.MaxValue * 5 / 4
 	w, _ := startLong(t, records, store.Options{})
 	for _, n := range w.Witnesses {
-		n.Capacity = limit
+		n.LimitDisk(4*limit + 4*w.Store.SegmentBytes)
 	}
 	w.node, w.replica = w.Witnesses[0], w.Witnesses[0].Witness(0).Replica
 	w.hangCheckpoint(t)

@@ -124,9 +124,9 @@ func (l *loop) Compute(work, done func()) { l.beside(l.Applying, l.w.Work, work,
 func (l *loop) beside(least, most time.Duration, work, done func()) {
 	half := most / 2
 	l.after(least+l.w.upTo(half), func() {
-		work()
-		if done != nil {
-			l.after(l.w.upTo(half), func() { l.post(done) })
+		l.saveTime = 0
+		if work(); done != nil {
+			l.after(l.saveTime+l.w.upTo(half), func() { l.post(done) })
 		}
 	})
 }

@@ -1,9 +1,7 @@
 package sim
 
 import (
-	"cmp"
 	"errors"
-	"math"
 	"slices"
 	"time"
 
@@ -48,6 +46,8 @@ type Node struct {
 	SmallDisk bool
 	// Allowance, unless it is 0, is the memory that a witness has beside that.
 	Allowance int64
+	// SaveRate, unless it is 0, is the bytes a second that its disk takes of checkpoints.
+	SaveRate int
 	// Failure is why the process last stopped by itself, or did not start.
 	Failure error
 
@@ -60,6 +60,8 @@ type Node struct {
 	frozen []func() // what fell due during the pause
 	// powerFails makes the next failure of the disk a power cut.
 	powerFails bool
+	diskBytes  int64         // see LimitDisk
+	saveTime   time.Duration // that the work under way has spent on checkpoints
 }
 
 func (w *World) newNode(name string, member *cluster.Member, index int) *Node {
@@ -214,15 +216,8 @@ func (n *Node) load(shard uint16, vouched bool) (func(core.Env) core.Core, error
 	if err != nil {
 		return nil, err
 	}
-	cfg := replica.Config{Member: n.Member, Shard: shard, Store: s, CheckpointAfter: n.w.CheckpointAfter, LogPerReply: n.w.LogPerReply}
+	cfg := replica.Config{Member: n.Member, Shard: shard, Store: ratedStore{s, n}, Gauge: n.gauge, CheckpointAfter: n.w.CheckpointAfter, LogPerReply: n.w.LogPerReply}
 	cfg.Probe = n.probe()
-	cfg.Gauge = func(footprint int64) core.Fill {
-		fill := core.Fill{Data: footprint, Limit: cmp.Or(n.Capacity, math.MaxInt64), Of: "memory", ByMemory: n.Capacity, Allowance: n.Allowance}
-		if n.SmallDisk {
-			fill.Of, fill.ByMemory = "disk", 0
-		}
-		return fill
-	}
 	if n.Load != nil {
 		return n.Load(cfg)
 	}
@@ -239,7 +234,11 @@ func (n *Node) fail(err error, excused bool) {
 		n.Crash()
 	}
 	n.stop(true)
-	if !excused && n.Load == nil && !slices.ContainsFunc([]error{memfs.ErrDown, memfs.ErrFull, memfs.ErrSync, core.ErrDamaged}, func(cause error) bool { return errors.Is(err, cause) }) {
+	causes := []error{memfs.ErrDown, memfs.ErrSync, core.ErrDamaged}
+	if n.diskBytes == 0 { // or else its gauge knows the disk's size
+		causes = append(causes, memfs.ErrFull, core.ErrNoRoom)
+	}
+	if !excused && n.Load == nil && !slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) }) {
 		n.w.Failf("%s stopped with a sound disk: %w", n, err)
 	}
 }
