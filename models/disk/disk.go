@@ -11,7 +11,7 @@
 //  2. A write's first sector gives its extent.
 //  3. A write that fits a slot has a copy there, and takes one sync. Any other also syncs the end.
 //  4. A start takes a bad write from its copy. Without one, the write is torn only if its first sector,
-//     or one in its extent, is blank. Otherwise the disk is damaged.
+//     or one in its extent, is blank, or if each slot still starts as before it. Otherwise the disk is damaged.
 //  5. A start syncs the log, then an end that promises no blanks, and only then cuts the log short.
 //     Later writes to it have no copy.
 //
@@ -45,6 +45,7 @@ type safeguard string
 const (
 	pattern     safeguard = "blanks differ from zeros"
 	extent      safeguard = "only a blank within the write counts"
+	knownSlots  safeguard = "a garbled slot may have held the copy"
 	filling     safeguard = "a reused segment is filled again"
 	secondSync  safeguard = "a write without a copy syncs the end"
 	withdrawing safeguard = "a start withdraws the promise of blanks"
@@ -112,7 +113,15 @@ func (g design) open(d *disk) (log []sector, at uint8, sound bool) {
 			synced = max(synced, later)
 		}
 	}
-	return log, at, synced <= at && (!d[end].promise || at == logSectors || g.torn(d, at))
+	return log, at, synced <= at && (!d[end].promise || at == logSectors || g.torn(d, at) || g.uncopied(d, at))
+}
+
+// uncopied reports whether no slot has begun a copy of the write at a place. Had that write returned, the end would cover it.
+func (g design) uncopied(d *disk, at uint8) bool {
+	earlier := func(s sector) bool {
+		return s.kind == blank || s.kind == data && s.at < at || s.kind == junk && g.without == knownSlots
+	}
+	return g.copies && earlier(d[slot0]) && earlier(d[slot0+slotSectors])
 }
 
 // torn reports whether the sync of the write at a place cannot have ended, since one of its sectors is still blank.

@@ -23,7 +23,7 @@ func TestWhatItTakesToLoseAWriteUnnoticed(t *testing.T) {
 			t.Parallel()
 			c := want.search()
 			t.Logf("%d disks, %d starts", len(c.cutSeen), c.starts)
-			if c.falseAlarm {
+			if c.falseAlarm || c.caughtAlarm && want.copies {
 				t.Error("a power cut passes for damage")
 			}
 			if c.garblingLoses() != want.garblingLoses || c.leastFaults() != want.leastFaults {
@@ -39,6 +39,7 @@ func TestEachSafeguardIsNeeded(t *testing.T) {
 	for without, broken := range map[safeguard]func(*search) bool{
 		pattern:     (*search).garblingLoses,
 		extent:      (*search).garblingLoses,
+		knownSlots:  (*search).garblingLoses,
 		secondSync:  func(c *search) bool { return c.losses[faults{stale: 1}] },
 		filling:     falseAlarm,
 		withdrawing: falseAlarm,

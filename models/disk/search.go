@@ -37,6 +37,7 @@ type search struct {
 	seen, cutSeen map[state]bool
 	starts        int
 	falseAlarm    bool            // a mere power cut passes for damage
+	caughtAlarm   bool            // so does one that garbles the first sector of a write, and saves nothing else of it
 	losses        map[faults]bool // after which a start lacks a write; true if that write had returned
 }
 
@@ -45,6 +46,9 @@ func (g design) search() *search {
 	var s state
 	for i := 0; i < logSectors && g.blanks && (g.without != filling || i == 0); i++ {
 		s.disk[i].kind = blank
+	}
+	if g.blanks && g.copies && g.without != filling {
+		s.disk[slot0].kind, s.disk[slot0+slotSectors].kind = blank, blank
 	}
 	s.disk[end] = sector{kind: mark, promise: g.blanks}
 	s.before = s.disk
@@ -83,6 +87,11 @@ func (c *search) run(s state) {
 	}
 	c.seen[s] = true
 	c.sync(s)
+	if caught := s.disk; s.at < logSectors && !s.damaged {
+		caught[s.at] = sector{}
+		_, _, sound := c.open(&caught)
+		c.caughtAlarm = c.caughtAlarm || !sound
+	}
 	for size := uint8(1); size <= longest && s.at+size <= logSectors && s.writes < maxWrites; size++ {
 		if !c.allCopied || c.copied(s, size) {
 			c.run(c.write(s, size))

@@ -25,22 +25,26 @@
 //	format1         the data from before an upgrade
 //
 // A coordinator stores only checkpoints and hand-overs. Log from before the checkpoint is kept for nodes that lag: 10
-// minutes of it, at most 2 GiB, and only while the disk has 64 MiB free. Only the segments that are being written stay open.
+// minutes of it, at most 2 GiB, and only while the disk has 64 MiB free. A start does not read it, and damage
+// to it costs only that part of the log. Only the segments that are being written stay open.
+//
+// A checkpoint that does not fit is refused, and the store goes on.
 //
 // The marker is a file in /dev/shm/lockledger-UID, so it exists only on Linux and ends with a reboot.
 // Losing it is safe, but it must never be restored or copied to another machine.
 //
 // # Faults
 //
-// The disk must honour flushes, and leave each sector either old or new when the power fails. A failed
+// The disk must honour flushes. A failed
 // write or sync stops the node. Every start and read checks for bad checksums and missing or unreadable files. A bad
 // record of the log is repaired if a slot has a copy of it. If not, it is damage if the file end, a later record or
-// a later copy shows that it had been synced, or if its write lies within the blanks and has none left. The store is then set aside,
+// a later copy shows that it had been synced, or if its write lies within the blanks, has none left, and may have had a copy. The store is then set aside,
 // all but its intact evidence and hand-overs. Otherwise it is the torn end of the log, which is dropped. A file of
 // another version is refused and left unchanged.
 //
 // A Write puts its records at the end of the log and a copy into one of the segment's two slots, and syncs both at once.
-// A power cut before that sync has ended leaves a blank in the write, and damage leaves none.
+// A power cut before that sync has ended leaves a blank in the write or an older copy in the slot, and damage leaves neither.
+// So the cut may garble a sector of the write. That counts as damage only if the copy was caught half written too.
 // Records that are too large for a slot, among the first of a segment or beyond its blanks are followed by a sync of the file end.
 // So no damage to a Write that has returned can pass for a torn end. A sector that the disk loses after
 // flushing it is blank again, and hides the loss of the last Write if the copy is bad too.

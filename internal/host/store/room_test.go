@@ -169,3 +169,24 @@ func TestGarbledVersionIsDamage(t *testing.T) {
 		}
 	}
 }
+
+func TestACheckpointThatDoesNotFitLeavesTheStoreWorking(t *testing.T) {
+	w, s := simulated(t, Options{SegmentBytes: tightSegment})
+	w.disk.SetCapacity(tightDisk)
+	churn(t, s, 1)
+	c, err := s.NewCheckpoint(20)
+	for err == nil {
+		err = c.Write(noise(1, 1000))
+	}
+	wantErr(t, err, core.ErrNoRoom)
+	c.Abort()
+	churn(t, s, 3)
+}
+
+func TestAStoreStartsOnADiskWithNoRoomForAnotherSegment(t *testing.T) {
+	w, s := simulated(t, Options{SegmentBytes: 64 << 10})
+	appendBatches(t, s, 100, 2048)
+	s = w.restart()
+	w.disk.SetCapacity(used(t, s) + 40<<10)
+	appendBatches(t, s, 12, 2048)
+}

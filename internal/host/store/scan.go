@@ -12,6 +12,7 @@ type scanned struct {
 	buf     []byte
 	header  fileHeader
 	records []record
+	slots   slots
 	copies  []patch // from the slots
 	repairs []patch // the copies that buf needed, and that the file still lacks
 	err     error
@@ -30,7 +31,8 @@ func (c *scanned) scan(dir vfs.Dir, e vfs.Entry) {
 		}
 		if ok && r.kind == kindSlots {
 			// Slots with no whole copy are a bad record. So damage that takes them along with the log is noticed.
-			c.copies = slotsOf(r, end).copies(e.Name, c.buf, c.header.salt)
+			c.slots = slotsOf(r, end)
+			c.copies = c.slots.copies(e.Name, c.buf, c.header.salt)
 			ok = len(c.copies) > 0
 		}
 		if !ok || r.kind == kindEnd {
@@ -50,6 +52,31 @@ func (c *scanned) mend(offset int64) bool {
 	c.buf = append(c.buf, p.bytes[copy(c.buf[p.offset:], p.bytes):]...)
 	c.repairs = append(c.repairs, p)
 	return true
+}
+
+// neverCopied reports whether both slots are known to start as they did before the write at offset.
+// That write then has no copy, and has not returned unless the file end covers it.
+func (c *scanned) neverCopied(offset int64) bool {
+	return c.slots.size > 0 && c.slotPrecedes(c.slots.at[0], offset) && c.slotPrecedes(c.slots.at[1], offset)
+}
+
+// slotPrecedes reports whether the slot at an offset starts with a blank, or with a copy of log from before end.
+// It takes that copy's body from the log, since a power cut may have left the slot with later sectors of the next one.
+func (c *scanned) slotPrecedes(at, end int64) bool {
+	first := c.buf[min(at, int64(len(c.buf))):]
+	if len(first) < sectorBytes {
+		return false
+	} else if isBlank(first[:sectorBytes], c.header.salt, at) {
+		return true
+	}
+	from, size := syncedOf(first), recordSize(first)-recordHeaderSize
+	if from < 0 || from >= end || size > end-from {
+		return false
+	}
+	rebuilt := slices.Concat(first[:recordHeaderSize], c.buf[from:from+size])
+	invert(rebuilt[recordHeaderSize:])
+	r, ok := decodeRecord(rebuilt, c.header.salt, at)
+	return ok && r.kind == kindCopy
 }
 
 // syncedPast reports whether a later write, or its copy, shows that end had been synced over.

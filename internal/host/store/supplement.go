@@ -22,7 +22,7 @@ type supplements struct {
 	end    int64 // where the next begins, or zero for the first
 	tag    int64 // of the last
 	users  int   // that write or read them, and need the file
-	writer bool  // one of those writes, and can do without them
+	rests  bool  // one of those is a writer between two chunks
 	closed bool  // they were dropped, so the next would lack those before it
 }
 
@@ -107,7 +107,7 @@ func (s *Store) dropSupplements() (bool, error) {
 	s.mu.Lock()
 	i := slices.IndexFunc(s.checkpoints, func(c *checkpoint) bool {
 		p := &c.supplements
-		return p.users == 0 && c.room > fileHeaderSize+c.size || p.users == 1 && p.writer && !p.closed
+		return p.users == 0 && c.room > fileHeaderSize+c.size || p.users == 1 && p.rests && !p.closed
 	})
 	if i < 0 {
 		s.mu.Unlock()
@@ -151,9 +151,6 @@ func (s *Store) NewSupplement(index uint64, to core.Supplemented) (core.StateWri
 		done()
 		return nil, s.fail(err)
 	}
-	s.mu.Lock()
-	c.supplements.writer = true
-	s.mu.Unlock()
 	seal := record{synced: int64(s.rand() | 1), index: to.Index, body: le.AppendUint64(le.AppendUint64(nil, uint64(p.tag)), uint64(to.Logged))}
 	return &supplementWriter{appender: appender{store: s, file: f, written: fileHeaderSize + offset, room: room}, c: c, done: done, seal: seal, offset: offset}, nil
 }
@@ -163,14 +160,12 @@ func (w *supplementWriter) add(r record) error {
 	if w.done == nil {
 		return errFinished
 	}
-	s := w.store
+	s, dropped := w.store, w.rest(false)
+	defer w.rest(true)
 	growth := max(fileHeaderSize+w.offset+r.size()-w.room, 0)
 	if err := errors.Join(s.failed(), s.makeRoom(growth)); err != nil {
 		return err
 	}
-	s.mu.Lock()
-	dropped := w.c.supplements.closed
-	s.mu.Unlock()
 	if room, err := s.room(); err != nil {
 		return s.fail(err)
 	} else if room < growth || dropped {
@@ -178,6 +173,14 @@ func (w *supplementWriter) add(r record) error {
 	}
 	w.buf, w.offset = r.append(w.buf, w.c.salt, w.offset), w.offset+r.size()
 	return w.flushSteps()
+}
+
+// rest says whether the writer rests, and reports whether the supplements have been dropped.
+func (w *supplementWriter) rest(rests bool) (dropped bool) {
+	w.store.mu.Lock()
+	defer w.store.mu.Unlock()
+	w.c.supplements.rests = rests
+	return w.c.supplements.closed
 }
 
 func (w *supplementWriter) Write(chunk []byte) error {
@@ -218,7 +221,7 @@ func (w *supplementWriter) Abort() {
 	}
 	_ = w.file.Close() // what matters has been synced
 	w.store.mu.Lock()
-	w.c.room, w.c.supplements.writer = w.room, false // if it was dropped, it may have written on, and is cut back again
+	w.c.room, w.c.supplements.rests = w.room, false // if it was dropped, it may have written on, and is cut back again
 	w.store.mu.Unlock()
 	w.done()
 	w.done = nil

@@ -183,3 +183,16 @@ func TestACheckpointGivesUpTheRestOfAReusedFileOnASmallDisk(t *testing.T) {
 		t.Errorf("it still takes %d bytes of %d", used(t, s), before)
 	}
 }
+
+// A supplement rests for as long as a burst lasts.
+func TestASupplementThatRestsGivesWayToTheLog(t *testing.T) {
+	w, s := simulated(t, Options{SegmentBytes: tightSegment})
+	w.disk.SetCapacity(tightDisk)
+	appendBatches(t, s, 3, 8)
+	commit(t, s, 1, noise(1, 100))
+	resting, err := beginSupplement(s, 3, noise(2, stepBytes))
+	check(t, err)
+	appendBatches(t, s, 60, 2048)
+	wantErr(t, resting.Commit(), core.ErrGone)
+	wantSupplements(t, w.restart(), 0)
+}
