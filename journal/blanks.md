@@ -30,7 +30,7 @@ The times are a round's mean in ms, from a trial build on 32 quiet cores, with a
 - No design with one sync after the header can notice that this whole sync was lost.
 
 So we accept one loss of strength, which lies outside the fault model. A disk that loses a sector after flushing it needs one other fault to hide that, where it needed two.
-There is a cost in the other direction too. Garbage in the one sector after the log's end, or in a sector that a power cut has caught, now sets the disk aside, where it passed for a tear.
+There is a cost in the other direction too. Garbage in the one sector after the log's end, or in a sector that a power cut has caught, set the disk aside in 0.6.0, where it had passed for a tear. [The slots now tell the two apart](bugs/torn-sector-sets-disk-aside.md).
 
 ## The design
 

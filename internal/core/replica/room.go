@@ -23,7 +23,7 @@ func (r *Replica) measureRoom() {
 		return
 	}
 	_, last := r.Store.Checkpoint()
-	next, stored, logged := r.Ledger.Footprint()+fill.Allowance, r.Store.LogBytes(), r.unsaved().logged
+	next, stored, logged := r.Ledger.Footprint()+fill.Sessions, r.Store.LogBytes(), r.unsaved().logged
 	taken := max(stored, logged) // since batches may still wait for the store
 	left := fill.Disk - last - next - taken
 	r.room = room{next: next, stored: stored, left: left, short: taken >= left && logged >= r.CheckpointAfter}

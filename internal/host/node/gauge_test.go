@@ -5,6 +5,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/core/witness"
+	"github.com/lockledger/lockledger/internal/host/store/vfs"
 )
 
 func TestTheGaugeAddsUpShardsAndTakesTheTighterLimit(t *testing.T) {
@@ -22,6 +23,7 @@ func TestTheGaugeAddsUpShardsAndTakesTheTighterLimit(t *testing.T) {
 		n.memory.Store(c.memory * mib)
 		for _, s := range n.shards {
 			s.usage.Store(&witness.Disk{Used: c.used * mib, Free: c.free * mib})
+			s.room.Store(&vfs.Room{Size: (2*c.used + c.free) * mib})
 		}
 		n.gauge(n.shards[0], 3)
 		c.want.Data, c.want.Limit, c.want.ByMemory = 7, c.want.Limit*mib, c.want.ByMemory*mib
@@ -30,8 +32,23 @@ func TestTheGaugeAddsUpShardsAndTakesTheTighterLimit(t *testing.T) {
 		if disk := (2*c.used + c.free) * mib; got.Disk < disk/2-65*mib || got.Disk > disk/2-63*mib {
 			t.Errorf("one of two empty shards has %d bytes of a disk of %d", got.Disk, disk)
 		}
-		if got.Disk = 0; got != c.want {
+		if got.Disk, got.Sessions = 0, 0; got != c.want {
 			t.Errorf("got %+v, want %+v", got, c.want)
 		}
+	}
+}
+
+// The least allowance is the whole shard's, so one witness's trouble would be everybody's.
+func TestAnotherProgramsFilesLeaveTheAllowanceAsItIs(t *testing.T) {
+	const gib = 1 << 30
+	n := &node{shards: []*shard{{}}}
+	n.memory.Store(8 * gib)
+	n.shards[0].room.Store(&vfs.Room{Size: 4 * gib})
+	with := func(free int64) core.Fill {
+		n.shards[0].usage.Store(&witness.Disk{Used: gib / 4, Free: free})
+		return n.gauge(n.shards[0], 0)
+	}
+	if roomy, full := with(3*gib), with(0); full.Allowance != roomy.Allowance || full.Allowance > gib/2 || full.Sessions > full.Disk/4 {
+		t.Errorf("with room it is %+v, and without %+v", roomy, full)
 	}
 }

@@ -18,7 +18,7 @@ func (n *Node) LimitDisk(bytes int64) {
 
 func (n *Node) gauge(footprint int64) core.Fill {
 	if n.diskBytes != 0 {
-		return core.Capacity{Memory: 64 << 30, Disk: n.diskBytes, Shards: 1, Segment: n.w.Store.SegmentBytes}.Fill(footprint, footprint)
+		return core.Capacity{Memory: 64 << 30, Disk: n.diskBytes, Volume: n.diskBytes, Shards: 1, Segment: n.w.Store.SegmentBytes}.Fill(footprint, footprint)
 	}
 	fill := core.Fill{Data: footprint, Limit: cmp.Or(n.Capacity, math.MaxInt64), Of: "memory", ByMemory: n.Capacity, Allowance: n.Allowance}
 	if n.SmallDisk {

@@ -19,6 +19,7 @@ const (
 // Room is what a volume has free. Each file takes one inode.
 type Room struct {
 	Bytes  int64
+	Size   int64 // of the whole volume
 	Inodes int64 // math.MaxInt64 on a file system that makes them as it goes, such as Btrfs
 }
 
@@ -32,10 +33,11 @@ func RoomAt(path string) (Room, error) {
 }
 
 func roomOf(st *unix.Statfs_t) Room {
-	if st.Files == 0 {
-		return Room{available(st), math.MaxInt64}
+	r := Room{Bytes: available(st), Size: size(st), Inodes: math.MaxInt64}
+	if st.Files != 0 {
+		r.Inodes = int64(min(st.Ffree, math.MaxInt64))
 	}
-	return Room{available(st), int64(min(st.Ffree, math.MaxInt64))}
+	return r
 }
 
 // FewInodes reports whether the volume is about to refuse new files, however many bytes it has free.

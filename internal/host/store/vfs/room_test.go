@@ -32,12 +32,12 @@ func TestEachShortageIsLoggedOnce(t *testing.T) {
 		room Room
 		want string
 	}{
-		{Room{50 << 30, 1e6}, ""},
-		{Room{50 << 30, 900}, "free_inodes=900"},
-		{Room{50 << 30, 1100}, ""},
-		{Room{1 << 20, 900}, "free_mib=1"},
-		{Room{1 << 20, 1e6}, ""},
-		{Room{1 << 20, 2}, "free_inodes=2"},
+		{Room{Bytes: 50 << 30, Inodes: 1e6}, ""},
+		{Room{Bytes: 50 << 30, Inodes: 900}, "free_inodes=900"},
+		{Room{Bytes: 50 << 30, Inodes: 1100}, ""},
+		{Room{Bytes: 1 << 20, Inodes: 900}, "free_mib=1"},
+		{Room{Bytes: 1 << 20, Inodes: 1e6}, ""},
+		{Room{Bytes: 1 << 20, Inodes: 2}, "free_inodes=2"},
 	} {
 		var said strings.Builder
 		w.Note(slog.New(slog.NewTextHandler(&said, nil)), step.room)
