@@ -178,6 +178,18 @@ func (l *Ledger) valueBytes(claims []wire.Claim, hashes []hashed) (total int) {
 	return total
 }
 
+// overwritesTooMuch reports whether writes replace more than wire.MaxOverwritten. A pin's cannot be refused, since its home may have decided.
+func (l *Ledger) overwritesTooMuch(req *request, writes []wire.Write) bool {
+	if len(writes) <= wire.MaxOverwritten/wire.MaxValue || req.pinned() || !l.has(wire.OverwritesLimited) {
+		return false
+	}
+	total := 0
+	for i := range writes {
+		total += int(l.record(&req.claims[writes[i].Claim]).valueLen)
+	}
+	return total > wire.MaxOverwritten
+}
+
 // writesTooMuch holds an Apply to the limit of the commit that it would be across shards. Only running it shows how long its sums are.
 func (l *Ledger) writesTooMuch() bool {
 	return l.has(wire.ApplyLimitedLikeCommit) && l.result.Bytes() > wire.MaxRequest
@@ -294,6 +306,8 @@ func (l *Ledger) runJob(req *request) {
 		refusal := l.runPlan(req.session, &w.plan, func(i int) job.State { return l.stateOf(l.record(&req.claims[i])) })
 		if refusal == 0 && l.overfills(req, l.result.Writes) {
 			refusal = wire.Full
+		} else if refusal == 0 && l.overwritesTooMuch(req, l.result.Writes) {
+			refusal = wire.TooLarge
 		}
 		if refusal != 0 {
 			l.answer(req.session, req.op, refusal)

@@ -14,8 +14,9 @@ import (
 var (
 	// ErrLate ends an Apply whose time is up.
 	ErrLate = fmt.Errorf("%w: the Apply could not run soon enough after its call, and has written nothing", ErrUnavailable)
-	// ErrSumsTooLong ends an Apply whose sums take its values over the limit.
-	ErrSumsTooLong = fmt.Errorf("%w: with its sums, the Apply would write over %d bytes of values", ErrTooLarge, wire.MaxRequest)
+	// ErrSumsTooLong ends an Apply whose sums take its values over the limit. A shard gives the same answer if its records hold too much.
+	ErrSumsTooLong = fmt.Errorf("%w: with its sums, the Apply would write over %d bytes of values, or its records have over %d MiB in one shard",
+		ErrTooLarge, wire.MaxRequest, wire.MaxGetBytes>>20)
 
 	errTooLarge = fmt.Errorf("%w: the records have over %d MiB of values in one shard", ErrTooLarge, wire.MaxGetBytes>>20)
 )

@@ -201,6 +201,8 @@ const (
 	PacedGrants Feature = 6
 	// AllowancesOutlastChanges keeps what a witness has stated of its memory when the cluster file changes.
 	AllowancesOutlastChanges Feature = 6
+	// OverwritesLimited refuses a request that has waited, and would replace more than MaxOverwritten.
+	OverwritesLimited Feature = 6
 	// PeeksTimed has audits and claims count peeks as reads. Earlier logs give the counts that they always have.
 	PeeksTimed Feature = 6
 	// DatedSends lets a record's send times follow the batch's date, which witnesses check, where log time is stale.
