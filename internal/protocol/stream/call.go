@@ -322,20 +322,20 @@ func (call *Call) Records() int {
 const MaxUnderWay = 32 << 20
 
 // Claims counts a request's records and ids.
-func (c *Call) Claims() int { return len(c.Locks) + len(c.Changes) + len(c.IDs) }
+func (call *Call) Claims() int { return len(call.Locks) + len(call.Changes) + len(call.IDs) }
 
 // Bytes is about what a request takes of an agent's memory while it waits to be admitted.
-func (c *Call) Bytes() int {
+func (call *Call) Bytes() int {
 	const perItem = 128
-	n := perItem*(1+c.Claims()) + len(c.JSON)
-	for i := range c.Locks {
-		n += len(c.Locks[i].Name)
+	n := perItem*(1+call.Claims()) + len(call.JSON)
+	for i := range call.Locks {
+		n += len(call.Locks[i].Name)
 	}
-	for i := range c.Changes {
-		n += len(c.Changes[i].Name) + len(c.Changes[i].Value)
+	for i := range call.Changes {
+		n += len(call.Changes[i].Name) + len(call.Changes[i].Value)
 	}
-	for i := range c.IDs {
-		n += len(c.IDs[i].Name)
+	for i := range call.IDs {
+		n += len(call.IDs[i].Name)
 	}
 	return n
 }

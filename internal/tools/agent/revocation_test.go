@@ -94,17 +94,21 @@ func TestARevokedOrNarrowedKeyWritesNothingThroughAnAgent(t *testing.T) {
 			}
 			a.command("revoke", "--profile", a.cluster.ProfileOf(cluster.Operator), order)
 
-			apply, commit := make(pending, 1), make(pending, 1)
-			if applies.Send(&stream.Call{Kind: stream.Apply, Changes: []stream.Change{put("applied", "1")}}, apply) == nil {
-				defer func() { <-apply }()
+			var writes []pending
+			for s, call := range map[streamer]*stream.Call{applies: apply(put("applied", "1")), commits: ending(stream.Commit, stolen, put("committed", "1"))} {
+				if answer := make(pending, 1); s.Send(call, answer) == nil { // or the agent has ended the stream
+					writes = append(writes, answer)
+				}
 			}
-			if commits.Send(ending(stream.Commit, stolen, put("committed", "1")), commit) == nil {
-				defer func() { <-commit }()
-			}
-			others := []pending{honest.begin(ending(stream.Commit, kept, put("kept", "1"))), honest.begin(&stream.Call{Kind: stream.Apply, Changes: []stream.Change{put("paid", "1")}})}
+			others := []pending{honest.begin(ending(stream.Commit, kept, put("kept", "1"))), honest.begin(apply(put("paid", "1")))}
 			time.Sleep(100 * time.Millisecond) // for them to reach the socket
 			a.cluster.Agents[0].Resume()
 			expectError(t, nil, errors.Join(<-others[0], <-others[1]))
+			for _, answer := range writes {
+				if <-answer == nil {
+					t.Error("a write of that key is acknowledged")
+				}
+			}
 
 			direct := must(lockledger.Open(t.Context(), a.cluster.Profile(), lockledger.WithAgents()))
 			defer direct.Close()

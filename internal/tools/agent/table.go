@@ -181,11 +181,12 @@ func (t *table) stop() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, c := range t.calls {
-		if c.state == held && t.agent.room.drained.Load() {
+		switch {
+		case c.state == held && t.agent.room.drained.Load():
 			c.cutShort()
-		} else if c.state == inLine && t.agent.room.turnsAway(c) {
+		case c.state == inLine && t.agent.room.turnsAway(c):
 			c.giveUpPlace(errStopping)
-		} else if c.state != held && !c.Kind.EndsGrant() {
+		case c.state != held && !c.Kind.EndsGrant():
 			c.detach() // its context then ends with the agent
 		}
 	}
