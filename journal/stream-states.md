@@ -26,3 +26,12 @@ It compares kinds of outcome, and not codes. Go's errors for "nothing was writte
 A case with a short timeout takes what it expects from what the agent has seen: unknown if the write arrived, and unwritten if not. So a slow machine changes which of the two is tested, and fails neither.
 
 **A wrong guess.** Counting any byte as life looked safe, and mends Java's long answers. But it lets a stranger hold a worker for ever, as it already could in Python and TypeScript. Only an admitted peer's bytes count.
+
+**Speed.** Each package's benchmark ran with 100 jobs at once on 5,000 records, for 4 s, old and new in turn. The cluster and its agent, both 0.6.0, shared three cores with the worker.
+Other work ran beside it, and the host stole about 0.8 of a core, so this rules out only a large loss.
+
+| µs of the worker's time for a grant | 0.6.0 | now |
+|---|---|---|
+| Python | 406, 454, 396 | 378, 390, 408 |
+| TypeScript | 422, 503, 464 | 411, 479, 666 |
+| Java | 810, 653, 690 | 1,317, 636, 701 |
