@@ -8,7 +8,7 @@
 
 **Fix.** From rules 6 a peek is refused for replies that its session or its key has yet to read, and no longer for their tickets or their waiters' values. That changes a batch's result, so rules 5 stay as they were.
 
-**Test.** `TestAPeekIsNotRefusedForItsSessionsWaiters`. `TestASessionThatReadsNoSightsIsRefusedMore` shows that the bound on memory stands.
+**Test.** `TestAPeekOrAFreeRecordIsNotRefusedForItsSessionsWaiters`. `TestASessionThatReadsNoSightsIsRefusedMore` shows that the bound on memory stands.
 
 **Cost.** A session can have 16 MiB of unread peeks beside its waiters. A grant that then finds no room is put off, as any other is.
 

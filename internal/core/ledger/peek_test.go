@@ -85,7 +85,7 @@ func TestASessionThatReadsNoSightsIsRefusedMore(t *testing.T) {
 	}
 }
 
-func TestAPeekIsNotRefusedForItsSessionsWaiters(t *testing.T) {
+func TestAPeekOrAFreeRecordIsNotRefusedForItsSessionsWaiters(t *testing.T) {
 	for rules, want := range map[uint16]wire.Answer{5: wire.Overloaded, wire.Rules: wire.Sighted} {
 		l := lt.NewUnder(t, cluster.Generate(1, 3, 1, 1), 0, rules)
 		holder, busy := l.Worker(1), l.Worker(2)
@@ -95,8 +95,11 @@ func TestAPeekIsNotRefusedForItsSessionsWaiters(t *testing.T) {
 			jobs = append(jobs, lt.Add(op+1, l.Ledger.Tip().Index, "a"))
 		}
 		stampRead(l, busy, jobs...)
-		if get, peek := stampRead(l, busy, lt.Get(1000, "b")), stampRead(l, busy, peekAt("a")); get != wire.Overloaded || peek != want {
+		if get, peek := stampRead(l, busy, lt.Get(1000, "a")), stampRead(l, busy, peekAt("a")); get != wire.Overloaded || peek != want {
 			t.Errorf("under rules %d, a Get is answered %d and a peek %d", rules, get, peek)
+		}
+		if free := stampRead(l, busy, lt.Get(1001, "b")); (free == wire.Overloaded) != (rules == 5) {
+			t.Errorf("under rules %d, a Get of a free record is answered %d", rules, free)
 		}
 	}
 }

@@ -168,9 +168,9 @@ func TestOverloadEndsAlikeAfterLoadingAndAfterUndo(t *testing.T) {
 	}
 	l.Stamp(new(*greedy).Frame(leave...))
 	l.Undo()
-	expect(t, l.Stamp(greedy.Frame(ledgertest.Acquire(1<<20, lock.Shared, "b"))), greedy, "overloaded")
+	expect(t, l.Stamp(greedy.Frame(ledgertest.Acquire(1<<20, lock.Shared, "0"))), greedy, "overloaded")
 	l.Stamp(greedy.Frame(leave...))
-	expect(t, l.Stamp(greedy.Frame(ledgertest.Acquire(2<<20, lock.Shared, "b"))), greedy, "taken")
+	expect(t, l.Stamp(greedy.Frame(ledgertest.Acquire(2<<20, lock.Shared, "0"))), greedy, "queued")
 	for _, b := range l.Batches[loaded.Tip().Index:] {
 		if _, err := loaded.Replay(&b.Header, &b.Body); err != nil {
 			t.Fatalf("batch %d: %v", b.Header.Index, err)

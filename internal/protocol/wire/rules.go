@@ -203,6 +203,8 @@ const (
 	AllowancesOutlastChanges Feature = 6
 	// OverwritesLimited refuses a request that has waited, and would replace more than MaxOverwritten.
 	OverwritesLimited Feature = 6
+	// FreeRecordsPassWaiters refuses a small request for free records for replies that are unread, and no longer for its session's waiting values.
+	FreeRecordsPassWaiters Feature = 6
 	// PeeksTimed has audits and claims count peeks as reads. Earlier logs give the counts that they always have.
 	PeeksTimed Feature = 6
 	// DatedSends lets a record's send times follow the batch's date, which witnesses check, where log time is stale.

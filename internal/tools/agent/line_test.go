@@ -17,11 +17,13 @@ import (
 
 	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/host/agentlink"
+	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/stream"
 	"github.com/lockledger/lockledger/internal/tools/agent"
 	"github.com/lockledger/lockledger/internal/tools/agent/agentpb"
+	"github.com/lockledger/lockledger/internal/tools/inspect"
 	"github.com/lockledger/lockledger/internal/tools/local"
 )
 
@@ -218,4 +220,39 @@ func TestWideWaitersCannotFillALocalAgent(t *testing.T) {
 	s.expect(nil, ending(stream.Release, g))
 	s.Close()
 	a.agent.Close() // so that no hold is waited out
+}
+
+func TestAnAgentProvesATransferThatWaitedInAFreeze(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	c := must(local.Start(t.Context(), t.TempDir(), local.Options{Witnesses: 3, Coordinators: 1, Shards: 2}))
+	t.Cleanup(c.Close)
+	a, holder := startServing(t, c, 1000), must(lockledger.Open(t.Context(), c.Profile(), lockledger.WithLease(time.Minute)))
+	defer holder.Close()
+	in := func(shard int, prefix string) (name string) {
+		for n := 0; name == "" || holder.ShardOf(name) != holder.Shard(shard); n++ {
+			name = fmt.Sprint(prefix, n)
+		}
+		return name
+	}
+	w, from, paid := a.client(), in(0, "from"), make(chan error, 1)
+	held, member := must(holder.Acquire(t.Context(), lockledger.Exclusive(from))), must(profiles.LoadMember(c.Profile()))
+	go func() {
+		paid <- second(w.Apply(t.Context(), lockledger.Add(from, -25), lockledger.Add(in(1, "to"), 25)))
+	}()
+	await(t, "the waiter", func() bool { return len(must(inspect.Lock(t.Context(), member, from)).Records[0].Tickets) == 2 })
+	time.Sleep(time.Second) // for it to give back its lock in the other shard
+
+	order := filepath.Join(t.TempDir(), "freeze.json")
+	a.command("freeze", "--owner", a.ownerDir(), "--out", order)
+	var freezing sync.WaitGroup
+	defer freezing.Wait()
+	freezing.Go(func() { a.command("freeze", "--profile", c.ProfileOf(cluster.Operator), order) })
+	for shard := range 2 {
+		await(t, "the freeze", func() bool {
+			return errors.Is(second(holder.Get(t.Context(), in(shard, "other"))), lockledger.ErrFrozen)
+		})
+	}
+	expectError(t, nil, held.Release(t.Context()))
+	expectError(t, nil, <-paid)
 }

@@ -24,7 +24,7 @@ import (
 )
 
 func TestMain(m *testing.M) {
-	if local.IsChild() || len(os.Args) > 1 && slices.Contains([]string{"agent", "revoke", "members", "evict"}, os.Args[1]) {
+	if local.IsChild() || len(os.Args) > 1 && slices.Contains([]string{"agent", "revoke", "members", "evict", "freeze"}, os.Args[1]) {
 		cli.Main()
 	}
 	m.Run()
