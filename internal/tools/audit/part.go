@@ -101,7 +101,7 @@ func sum(file *cluster.File, period service.Range, replyTime time.Duration, stat
 	}
 	long := longCalls{}
 	for _, p := range parts {
-		m.Without, m.Runs = append(m.Without, p.without...), append(m.Runs, p.runs...)
+		m.Without, m.Runs = append(m.Without, p.without...), append(m.Runs, p.countedRuns(period)...)
 		for at, n := range p.counts {
 			add(at, n)
 		}
@@ -128,13 +128,32 @@ func sum(file *cluster.File, period service.Range, replyTime time.Duration, stat
 	return m
 }
 
+// countedRuns leaves out the seconds of a claim's period that the part has only read, to warm up or to see its calls end.
+func (p *part) countedRuns(period service.Range) (runs []claim.Run) {
+	for _, r := range p.runs {
+		if p.period.From > period.From {
+			r.Seconds.From = max(r.Seconds.From, p.period.From)
+		}
+		if p.period.To < period.To {
+			r.Seconds.To = min(r.Seconds.To, p.period.To)
+		}
+		if r.Seconds.From < r.Seconds.To {
+			runs = append(runs, r)
+		}
+	}
+	return runs
+}
+
 func joinRuns(runs []claim.Run) (joined []claim.Run) {
-	slices.SortFunc(runs, func(a, b claim.Run) int { return cmp.Or(cmp.Compare(a.Shard, b.Shard), cmp.Compare(a.First, b.First)) })
+	slices.SortFunc(runs, func(a, b claim.Run) int {
+		return cmp.Or(cmp.Compare(a.Shard, b.Shard), cmp.Compare(a.Seconds.From, b.Seconds.From), cmp.Compare(a.First, b.First))
+	})
 	for _, r := range runs {
-		if n := len(joined) - 1; n < 0 || joined[n].Shard != r.Shard || joined[n].Last+1 < r.First {
+		if n := len(joined) - 1; n < 0 || joined[n].Shard != r.Shard || joined[n].Last+1 < r.First || joined[n].Seconds.To < r.Seconds.From {
 			joined = append(joined, r)
-		} else if r.Last > joined[n].Last {
-			joined[n].Last, joined[n].Seconds.To = r.Last, max(joined[n].Seconds.To, r.Seconds.To)
+		} else {
+			joined[n].First = min(joined[n].First, r.First)
+			joined[n].Last, joined[n].Seconds.To = max(joined[n].Last, r.Last), max(joined[n].Seconds.To, r.Seconds.To)
 		}
 	}
 	return joined
