@@ -215,6 +215,7 @@ func (it *item) codeFollows(c *codec.Coder) {
 	if c.Require(it.follows.index <= was.Tip().Index, "a supplement before it is missing"); c.Err() != nil {
 		return
 	}
+	was.table.tidy() // as after a batch, or values would keep pages in each size class that the supplements take them through
 	it.l, it.session, it.idsRead = New(was.line, was.shard), nil, 0
 	it.l.seed, it.l.table, it.l.ids = was.seed, was.table, was.ids
 	it.l.ids.dropBefore(was.firstID)
