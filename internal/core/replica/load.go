@@ -19,7 +19,13 @@ func Load(cfg Config) (*Replica, error) {
 	r := &Replica{Config: cfg, File: cfg.Member.File}
 	r.Budget = cmp.Or(r.Budget, core.Ample)
 	r.CheckpointAfter, r.LogPerReply = cmp.Or(r.CheckpointAfter, DefaultCheckpointAfter), cmp.Or(r.LogPerReply, 512<<10)
-	if err := r.loadCheckpoint(); err != nil {
+	err := r.loadCheckpoint()
+	if err != nil && !errors.Is(err, core.ErrDamaged) && r.Store.Supplemented().Index != 0 { // they only spare a start some log
+		if r.unloadable, err = err, r.Store.DropSupplements(); err == nil {
+			err = r.loadCheckpoint()
+		}
+	}
+	if err != nil {
 		return nil, fmt.Errorf("checkpoint: %w", err)
 	}
 	r.use(r.Ledger)

@@ -115,6 +115,7 @@ type Replica struct {
 	lastSupplement        int64 // its size
 
 	unreplayed   *wire.Position // the end of the log, while it is loading
+	unloadable   error          // why Load dropped the supplements, until that is logged
 	refillFailed bool           // the last one lost its source
 	timesCopy    bool           // see askFresh
 }
@@ -123,6 +124,10 @@ type Replica struct {
 // that core, which calls the done functions of Go only while the ledger is idle.
 func (r *Replica) Attach(env core.Env, owner Owner) core.Env {
 	r.env, r.owner = patient{env, r}, owner
+	if r.unloadable != nil {
+		env.Log().Error("dropped supplements that do not load, and started from the checkpoint alone", "err", r.unloadable)
+		r.unloadable = nil
+	}
 	return r.env
 }
 

@@ -1,8 +1,11 @@
 package replica_test
 
 import (
+	"errors"
 	"testing"
 	"time"
+
+	"github.com/lockledger/lockledger/internal/core"
 )
 
 // restarted loads what a power cut leaves, and returns how many batches a start would have to replay.
@@ -50,5 +53,22 @@ func TestWhatASupplementLeftUnwrittenComesWithTheNext(t *testing.T) {
 	s.run(time.Second/2, 9*mib)
 	if behind := s.restarted(t); behind > 50 {
 		t.Errorf("a start would replay %d batches", behind)
+	}
+}
+
+func TestASupplementThatDoesNotLoadCostsOnlyTime(t *testing.T) {
+	s := newLoaded(t)
+	w, err := s.r.Store.NewSupplement(s.checkpoint(), core.Supplemented{Index: s.checkpoint()})
+	if err == nil {
+		err = errors.Join(w.Write([]byte("whole, but no state")), w.Install())
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.disk.Kill()
+	for range 2 {
+		if tip := s.start(t).Ledger.Tip().Index; tip != s.checkpoint() {
+			t.Errorf("it starts at batch %d, with a checkpoint of batch %d", tip, s.checkpoint())
+		}
 	}
 }

@@ -25,7 +25,8 @@ type checkpoint struct {
 	supplements supplements
 }
 
-func (c checkpointRef) name() string { return fileName(checkpointPrefix, c.salt) }
+// name takes a pointer, since a copy would read the size while a writer changes it.
+func (c *checkpointRef) name() string { return fileName(checkpointPrefix, c.salt) }
 
 func (c *checkpoint) entry() vfs.Entry {
 	return vfs.Entry{Name: c.name(), Size: max(c.room, fileHeaderSize+c.size)}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/lockledger/lockledger/internal/core"
@@ -33,5 +34,27 @@ func TestACheckpointIsReadWhileItIsWrittenButEndsOnlyOnceCommitted(t *testing.T)
 	wantErr(t, err, core.ErrGone)
 	if all, err := readCheckpoint(s, 1); len(all) != chunks {
 		t.Fatalf("%d chunks: %v", len(all), err)
+	}
+}
+
+// This is for the race detector.
+func TestACheckpointIsReadWhileItGrows(t *testing.T) {
+	s := open(t, t.TempDir(), Options{})
+	w, err := s.NewCheckpoint(1)
+	check(t, err)
+	defer w.Abort()
+	for range 3 {
+		check(t, w.Write(batch(1, stepBytes)))
+	}
+	read := make(chan error, 100)
+	go func() {
+		defer close(read)
+		for range cap(read) {
+			_, _, err := s.ReadChunk(1, 0)
+			read <- err
+		}
+	}()
+	for err := range read {
+		check(t, errors.Join(err, w.Write([]byte{1})))
 	}
 }

@@ -101,6 +101,13 @@ func (s *Store) useSupplements(index uint64) (c *checkpoint, done func(), _ erro
 	}, nil
 }
 
+// DropSupplements implements core.Store.
+func (s *Store) DropSupplements() error {
+	s.tidying.Lock()
+	defer s.tidying.Unlock()
+	return s.drain(s.dropSupplements)
+}
+
 // dropSupplements cuts a file back to its checkpoint, and reports whether any had more.
 // That ends one that is being written, since it may rest for as long as a burst fills the disk with log.
 func (s *Store) dropSupplements() (bool, error) {

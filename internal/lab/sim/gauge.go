@@ -38,6 +38,12 @@ func (s ratedStore) NewCheckpoint(index uint64) (core.CheckpointWriter, error) {
 	return ratedWriter{w, s.node}, err
 }
 
+// DropSupplements would hide a bug in writing them.
+func (s ratedStore) DropSupplements() error {
+	s.node.w.Failf("%s cannot load its own checkpoint with its supplements", s.node)
+	return s.Store.DropSupplements()
+}
+
 type ratedWriter struct {
 	core.CheckpointWriter
 	node *Node
