@@ -63,6 +63,18 @@ func (w *smallDisks) demandAllFitted(t *testing.T) {
 	}
 }
 
+func (w *smallDisks) demandNoBlame(t *testing.T, epoch wire.Epoch) {
+	t.Helper()
+	if now := w.Certified(0).Epoch; now != epoch {
+		t.Errorf("the epoch has gone from %d to %d", epoch, now)
+	}
+	for _, n := range w.Witnesses {
+		if records, err := n.Witness(0).Store.Evidence(); len(records) > 0 || err != nil {
+			t.Errorf("%s has %d records against the leader: %v", n, len(records), err)
+		}
+	}
+}
+
 func TestSlowDisksPaceTheLogAndCostNoEpoch(t *testing.T) {
 	lengthy.Test(t)
 	t.Parallel()
@@ -77,16 +89,44 @@ func TestSlowDisksPaceTheLogAndCostNoEpoch(t *testing.T) {
 			if w.demandAllFitted(t); longest > whole/4 {
 				t.Errorf("a write took %v, where a checkpoint takes %v", longest, whole)
 			}
-			if now := w.Certified(0).Epoch; now != epoch {
-				t.Errorf("the epoch has gone from %d to %d", epoch, now)
-			}
+			w.demandNoBlame(t, epoch)
+		})
+	}
+}
+
+func TestBatchesThatWaitForStalledCheckpointsCostNoEpoch(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	w := startOnSmallDisks(t, 128)
+	newSteady(w.World)
+	setRate := func(rate int) {
+		for _, n := range w.Witnesses {
+			n.SaveRate = rate
+		}
+	}
+	setRate(4 << 20)
+	epoch := w.Certified(0).Epoch
+	for slices.ContainsFunc(w.Witnesses, func(n *sim.Node) bool { return !n.Witness(0).ShortOfRoom() }) {
+		w.overwrite(t, 1, 1)
+	}
+	setRate(600 << 10)
+	for at := time.Duration(0); at < 6*time.Second; at += 50 * time.Millisecond {
+		w.After(at, func() {
 			for _, n := range w.Witnesses {
-				if records, err := n.Witness(0).Store.Evidence(); len(records) > 0 || err != nil {
-					t.Errorf("%s has %d records against the leader: %v", n, len(records), err)
-				}
+				n.Do(0, func() {
+					if complaint := n.Witness(0).Status().Complaint; complaint != "" {
+						t.Errorf("%s says of the leader that %s", n, complaint)
+					}
+				})
 			}
 		})
 	}
+	w.After(2*time.Second, func() { setRate(0) })
+	if longest := w.overwrite(t, 4, w.records); longest < time.Second {
+		t.Fatalf("cannot stage: no write has waited for more than %v", longest)
+	}
+	w.demandAllFitted(t)
+	w.demandNoBlame(t, epoch)
 }
 
 func TestAWaitingNewcomerKeepsRoomForItsCheckpoint(t *testing.T) {
