@@ -7,6 +7,7 @@
 **Fix.** Once room is short, [batches are paced by the checkpoint](../room-for-a-checkpoint.md), which then takes longer steps. The leader is not blamed for the wait.
 
 **Test.** `TestSlowDisksPaceTheLogAndCostNoEpoch` runs the real gauge in the simulator, and fails on any "no space", new epoch, record of delay or long pause.
+It passed without the excuse for the leader, since its pauses are short. `TestBatchesThatWaitForStalledCheckpointsCostNoEpoch` does not.
 `TestWitnessesWithNoRoomForACheckpointServeAndRecoverOnLargerDisks` and `TestAStoreStartsOnADiskWithNoRoomForAnotherSegment` cover a disk that is full already.
 
 **Cost.** Such disks carry less: the first test wrote 15 MiB a second for a minute.
