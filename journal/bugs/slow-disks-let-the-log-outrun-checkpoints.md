@@ -10,6 +10,6 @@
 It passed without the excuse for the leader, since its pauses are short. `TestBatchesThatWaitForStalledCheckpointsCostNoEpoch` does not.
 `TestWitnessesWithNoRoomForACheckpointServeAndRecoverOnLargerDisks` and `TestAStoreStartsOnADiskWithNoRoomForAnotherSegment` cover a disk that is full already.
 
-**Cost.** Such disks carry less: the first test wrote 15 MiB a second for a minute.
+**Cost.** Such disks carry less: the same load now writes 15 to 18 MiB a second. No write paused for more than 0.14 s, sampled each 0.1 s, and no epoch ended.
 
 **Elsewhere.** A supplement that rested during a burst kept its file, and so all supplements before it, while the log filled the disk. It now gives way: `TestASupplementThatRestsGivesWayToTheLog`.
