@@ -8,7 +8,7 @@
 
 **Fix.** A request with a nonce [waits in its stream's line](../a-line-at-the-agent.md). The Go worker keeps to the 32 MiB that may wait there. It repeats a read that the agent refuses for unread answers.
 
-**Test.** `TestCallersOnTheNetwork`, in "wait beyond their shares" and "can leave the line".
+**Test.** `TestCallersOnTheNetwork`, in "wait beyond their shares" and "can leave the line", and `TestAWorkerSendsNoMoreThanItsAgentLetsWait`. The first wrote 38 MB at first, which took longer than an `Apply` may under the race detector on a busy machine.
 
 **Cost.** A call can wait behind its own stream's waiters.
 

@@ -1,10 +1,13 @@
 package through
 
 import (
+	"context"
 	"net"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/lockledger/lockledger/internal/host/agentlink"
 	"github.com/lockledger/lockledger/internal/host/shell"
@@ -72,4 +75,25 @@ func TestAnIdleWorkerRereadsItsCertificate(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAWorkerSendsNoMoreThanItsAgentLetsWait(t *testing.T) {
+	c, _ := mute(t)
+	c.room, c.bytes = make(chan struct{}, leastWindow), semaphore.NewWeighted(stream.MaxUnderWay)
+	large := func() *call {
+		return &call{Call: stream.Call{Kind: stream.Other, JSON: make([]byte, stream.MaxUnderWay/5)}}
+	}
+	ended, cancel := context.WithCancel(t.Context())
+	cancel() // so that a call which would have to wait says so
+	for range 4 {
+		if err := c.takeRoom(ended, large()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := c.takeRoom(ended, large()); err == nil || len(c.room) != 4 {
+		t.Errorf("one too many gives %v, and leaves %d under way", err, len(c.room))
+	}
+	if err := c.takeRoom(ended, new(call)); err != nil {
+		t.Errorf("a small one gives %v", err)
+	}
 }

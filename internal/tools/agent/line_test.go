@@ -45,9 +45,9 @@ func apply(changes ...stream.Change) *stream.Call {
 }
 
 func testWritesBeyondAShareWait(t *testing.T, c *local.Cluster) {
-	w, value := startServing(t, c, 10_000).client(), bytes.Repeat([]byte{1}, lockledger.MaxValue)
+	w, value := startServing(t, c, 1000).client(), bytes.Repeat([]byte{1}, 4<<10)
 	var calls errgroup.Group
-	for i := range 600 { // which is also more than the agent lets wait
+	for i := range 100 { // of which the share has room for ten
 		calls.Go(func() error { return second(w.Apply(t.Context(), lockledger.Put(fmt.Sprint("beyond/", i%50), value))) })
 	}
 	expectError(t, nil, calls.Wait())

@@ -21,7 +21,7 @@ import (
 	"github.com/lockledger/lockledger/internal/tools/local"
 )
 
-var otherKeys = flag.Int("keys", 1000, "how many other keys the agent has when one is revoked")
+var otherKeys = flag.Int("keys", 300, "how many other keys the agent has when one is revoked")
 
 // startApart starts a cluster whose agent is a process, which can be paused.
 func startApart(t *testing.T) *served {

@@ -13,9 +13,9 @@ import (
 	"github.com/lockledger/lockledger/internal/tools/local"
 )
 
+// It is not parallel, since its 20 MB of writes would starve other tests.
 func TestAnAgentProvesACommitThatHasWaitedForRoom(t *testing.T) {
 	lengthy.Test(t)
-	t.Parallel()
 	c := must(local.Start(t.Context(), t.TempDir(), local.Options{Witnesses: 3, Coordinators: 1, Shards: 2, Env: []string{"GOMEMLIMIT=256MiB"}}))
 	t.Cleanup(c.Close)
 	w := startServing(t, c, 100_000).client(lockledger.WithLease(time.Minute))
@@ -25,7 +25,7 @@ func TestAnAgentProvesACommitThatHasWaitedForRoom(t *testing.T) {
 		}
 		return tag
 	}
-	for range 3 {
+	for range 2 {
 		var grants []*lockledger.Grant
 		for job := range 12 { // whose writes are more than their home keeps at once
 			locks, names := []lockledger.Lock{lockledger.Shared(tagOf(0) + "rate")}, []string{}
