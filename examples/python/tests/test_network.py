@@ -322,8 +322,12 @@ class NetworkTest(AgentTest):
             self.assertEqual(
                 remote.apply([{"name": "goes on", "add": 1}], retry_for=0, timeout=30), {"goes on": str(n + 1)}
             )
-            self.assertTrue(grant.lost.wait(30))
-            self.assertRaises(AgentError, grant.commit)
+            if how == signal.SIGTERM:  # it goes on renewing
+                self.assertFalse(grant.lost.wait(6))
+                grant.commit()
+            else:
+                self.assertTrue(grant.lost.wait(30))
+                self.assertRaises(AgentError, grant.commit)
 
     def test_only_a_client_of_this_cluster_passes_for_an_agent(self) -> None:
         other = f"{tempfile.mkdtemp(dir=scratch.name)}/c"

@@ -428,8 +428,13 @@ test("a worker leaves an agent that dies, hangs or stops", limit, async (t) => {
     first.server.kill(how);
     await sleep(100); // or the write may leave before the signal has arrived
     assert.equal((await remote.apply([{ name: "goes on", add: 1n }], undefined, 0)).get("goes on"), `${n + 1}`);
-    await lost;
-    await assert.rejects(grant.commit(), { code: "aborted" });
+    if (how === "SIGTERM") {
+      await sleep(6000); // it goes on renewing
+      await grant.commit();
+    } else {
+      await lost;
+      await assert.rejects(grant.commit(), { code: "aborted" });
+    }
   }
 });
 
