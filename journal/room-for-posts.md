@@ -12,6 +12,9 @@ A job that finds no seat waits with nothing held. Its deadline and its 54 s run 
 
 While one of a job's lower shards is silent, it enters only if fewer than 256 seats are taken. So a dead shard leaves few opens from each client, and does not use up the seats of jobs that only share their lowest shard with its own.
 
+Several clients of one key still add up. So from rules 6 the shard itself refuses an open once opens take half of a session's tickets, of its key's, or of the allowance. The job then gives back its pins, and asks again like any request that is refused for room.
+The counts follow from the open requests, so checkpoints keep their format. `TestOpensLeaveRoomForPostsAndOtherRequests` tries each limit.
+
 ## Options
 
 | option | why not |

@@ -6,8 +6,8 @@
 
 **Cause.** A pin can be granted before its home's request is in the log. The home then answers that the request is not open, as it does for one that has decided. The peek asked only once, and then waited for the pin to go.
 
-**Fix.** The peek asks the home again each time that it looks.
+**Fix.** The peek asks the home again each time that it looks. From rules 6 the home also says that a request which is yet to arrive has not decided, so the peek need not wait for that either.
 
-**Test.** `TestAPeekWaitsForNoPinThatCameBeforeItsHome`.
+**Tests.** `TestAPeekWaitsForNoPinThatCameBeforeItsHome` and `TestAHomeThatIsYetToBeMadeHasNotDecided`.
 
 **Cost.** A peek that waits for a decided transfer's write sends two operations for each look, in place of one.

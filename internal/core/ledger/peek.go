@@ -65,6 +65,8 @@ func (l *Ledger) isOpen(s *session, home wire.Ref) wire.Answer {
 		return wire.Denied
 	case owner != nil && (owner.requests.lone.Get(home.Op) != nil || owner.requests.firm.Get(home.Op) != nil):
 		return wire.Busy
+	case owner != nil && home.Op > owner.lastOp && l.has(wire.UnmadeHomesAreOpen): // its pin has come first
+		return wire.Busy
 	}
 	return wire.NotOpen
 }

@@ -25,16 +25,27 @@ func (l *Ledger) openBare(s *session, op *wire.Op) wire.Answer {
 	}
 	if refusal := l.refusal(s, op, nil); refusal != 0 {
 		return refusal
+	} else if l.has(wire.OpensLeaveRoom) && !l.mayOpen(s) {
+		return wire.Overloaded
 	}
 	number := op.Number
 	s.requests.firm.Put(number, l.newRequest(s, number, 0))
 	s.countTickets(1, 1)
+	s.opens++
 	l.onUndo(func() { s.requests.firm.Delete(number) })
 	return wire.Done
 }
 
+// mayOpen reports whether opens take less than half of each limit. They wait for lower shards, and only their posts end them.
+func (l *Ledger) mayOpen(s *session) bool {
+	s.charge(0)
+	return 2*s.opens < maxTickets && 2*s.quota.opens < l.work.limits.Tickets &&
+		within(l.pool(forRequests)/2, l.usage.opens*perTicket, s.quota.opens*perTicket)
+}
+
 // closeBare is the part of close that steps would do.
 func (l *Ledger) closeBare(req *request, how ending) {
+	req.session.opens--
 	l.onUndo(func() { req.session.requests.firm.Put(req.op, req) })
 	if how == committed {
 		l.answer(req.session, req.op, wire.Done)

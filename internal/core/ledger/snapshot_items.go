@@ -261,7 +261,9 @@ func (it *item) codeSession(c *codec.Coder) {
 		if c.Reading() {
 			c.Require(s.requests.Get((*req).op) == nil, "request repeated")
 			s.requests.firm.Put((*req).op, *req)
-			s.countTickets((*req).weight(), 1)
+			if s.countTickets((*req).weight(), 1); (*req).isBare() {
+				s.opens++
+			}
 		}
 	})
 }

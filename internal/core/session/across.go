@@ -90,6 +90,7 @@ func (s *Session) recall(r *Request) bool {
 		return false
 	}
 	r.granted, r.recalled, s.heldBack = false, true, append(s.heldBack, r)
+	s.patience.expect(r.RunBy) // stepLate passed it over while it was granted
 	return true
 }
 

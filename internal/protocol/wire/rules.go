@@ -205,6 +205,10 @@ const (
 	OverwritesLimited Feature = 6
 	// FreeRecordsPassWaiters refuses a small request for free records for replies that are unread, and no longer for its session's waiting values.
 	FreeRecordsPassWaiters Feature = 6
+	// OpensLeaveRoom lets opens take only half of each limit on tickets, so that they cannot shut out their own posts.
+	OpensLeaveRoom Feature = 6
+	// UnmadeHomesAreOpen answers Busy to an IsOpen for a request that its session has yet to make.
+	UnmadeHomesAreOpen Feature = 6
 	// PeeksTimed has audits and claims count peeks as reads. Earlier logs give the counts that they always have.
 	PeeksTimed Feature = 6
 	// DatedSends lets a record's send times follow the batch's date, which witnesses check, where log time is stale.
