@@ -188,7 +188,7 @@ function overtaking(r: Reader): Check {
     must(cluster.signed(opener.key, "overtaking", signature, encoded), "unsigned", "the worker did not record this");
     const entered = item.after.latestSend;
     const latest = entered <= sent ? (item.before ?? item.after).latestSend : entered;
-    const unbounded = entered < sent - 100_000_000n || latest > answered;
+    const unbounded = latest > answered;
     const lead = (unbounded ? answered : latest) - called;
     must(drawsWrite(item) && lead > 0n, "no-cheat", "the entry is not the receipt of an overtaken write");
     const exact = !unbounded && latest !== sent && latest !== sent + 1n;

@@ -13,8 +13,8 @@ import (
 
 // These tests are of a leader that keeps the log's time as it was.
 
-func ledBy(t *testing.T, h *hoarder, rules uint16) *world {
-	w := &world{World: sim.New(sim.Config{Coordinators: 1, CheckpointAfter: 1 << 30, Rules: rules}), t: t}
+func ledBy(t *testing.T, h *hoarder) *world {
+	w := &world{World: sim.New(sim.Config{Coordinators: 1, CheckpointAfter: 1 << 30}), t: t}
 	w.honest, w.overtaken = map[wire.ShortID]bool{}, map[*sim.Client][]*evidence.Verdict{}
 	w.Coordinators[0].Load = h.load
 	w.Coordinators[0].Restart()
@@ -25,18 +25,11 @@ func ledBy(t *testing.T, h *hoarder, rules uint16) *world {
 func TestAStaleLogHidesNoOvertaking(t *testing.T) {
 	lengthy.Test(t)
 	t.Parallel()
-	for name, c := range map[string]struct {
-		rules            uint16
-		catchesUp, exact bool // between the read and the write
-	}{
-		"under rules 5":             {5, false, false},
-		"with dates":                {wire.Rules, false, true},
-		"that catches up just then": {wire.Rules, true, true},
-	} {
+	for name, catchesUp := range map[string]bool{"with dates": false, "that catches up between the read and the write": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			h := new(hoarder)
-			w := ledBy(t, h, c.rules)
+			w := ledBy(t, h)
 			h.hoards, h.ticks = true, true
 			w.Run(63 * time.Second)
 			writer, reader := w.client(0), w.client(0)
@@ -45,14 +38,14 @@ func TestAStaleLogHidesNoOvertaking(t *testing.T) {
 			write := writer.Acquire(sim.Exclusive("a"))
 			w.Run(50 * ms)
 			w.need("the read", reader.Get("a").AwaitEnd(100*ms))
-			if c.catchesUp {
+			if catchesUp {
 				h.hoards, h.kept = false, h.kept[len(h.kept)-1:]
 				w.Run(100 * ms)
 			}
 			held.Release()
 			w.need("the write", write.AwaitGrant(time.Second))
 			w.Run(1100 * ms)
-			if lead, count := w.overtakings(c.exact); count != 1 || lead < 49*ms {
+			if lead, count := w.overtakings(true); count != 1 || lead < 49*ms {
 				t.Errorf("%d overtakings, by %v", count, lead)
 			}
 		})
@@ -63,7 +56,7 @@ func TestWitnessesStoreNoBatchWhoseSendTimesAreCutShortForWantOfADate(t *testing
 	lengthy.Test(t)
 	t.Parallel()
 	h := &hoarder{undated: true}
-	w := ledBy(t, h, wire.Rules)
+	w := ledBy(t, h)
 	h.hoards, h.ticks = true, true
 	w.Run(63 * time.Second)
 	if w.AddClient(cluster.Worker, 0).Get("a").AwaitEnd(500 * ms) {

@@ -29,12 +29,9 @@ type Overtaking struct {
 type Trip struct{ Called, Sent, Answered int64 }
 
 // Lead is how long after the call the latest request ahead of the write was sent. Unless it is exact, it is only the most that this can be:
-// a record keeps just its latest send time, so the write's own or a postdated one hides the others. And a stale log may have cut them all short.
+// a record keeps just its latest send time, so the write's own or a postdated one hides the others.
 func (t Trip) Lead(receipt *wire.Item) (lead time.Duration, exact bool) {
 	latest := receipt.After.LatestSend
-	if latest < t.Sent-int64(wire.ClocksAgree) {
-		return time.Duration(t.Answered - t.Called), false
-	}
 	if latest <= t.Sent && receipt.Kind.Grants() {
 		latest = receipt.Predecessor.After.LatestSend
 	}

@@ -50,7 +50,7 @@ func overtakings() []piece {
 		shows("an Apply, passed before it was sent", behind(applied, 5*ms), 3, 1),
 		shows("hidden by its own send time", behind(queued, 5*ms), 4, 0),
 		shows("hidden by a postdated request", behind(taken, 60_000*ms), 7, 0),
-		shows("hidden by a stale log", entered(taken, -2000*ms, -2000*ms), 7, 0),
+		fails("hidden by a stale log", entered(taken, -2000*ms, -2000*ms), "no-cheat"),
 		shows("behind a later peek", entered(applied, -ms, 40*ms), 6, 1),
 		shows("behind a peek from before it was sent", entered(applied, -ms, 10*ms+wire.BehindPeek), 4, 0),
 		shows("a free lock, passed before it was sent", entered(taken, 5*ms, 10*ms), 3, 1),
