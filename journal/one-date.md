@@ -11,6 +11,6 @@ A date is right if it lies between the write's call and its acknowledgement. Wit
 | The start up to 500 ms, and else the end | **Chosen**, as `When.Date`. Distance and short pauses stay within 500 ms, and a wrong clock moves a date by less than the second that is promised. |
 | The end for a batch with its own certificate, and else the start | Each date is right, but dates then fall at every certificate, and no cut agrees with a statement. |
 
-The start must not depend on where a reader began. It did for the batches that open a stretch, which were moved up to the last certificate before them. They no longer are, and `TestWhereAReaderBeginsMovesNoDate` now compares dates. Where dates fall because of that, an export refuses as before.
+The start must not depend on where a reader began. It did for the batches that open a stretch, which were moved up to the last certificate before them. They no longer are, and `TestWhereAReaderBeginsMovesNoDate` now compares the dates of all ranges up to 500 ms. Where dates fall because of that, an export refuses as before.
 
-**Left.** A batch for which no witness gave any time begins at the last certificate that the reader knows. An export refuses a moment in its range, but a book may date it by an earlier certificate. A book of 0.6.0 can have later starts for the first batches of a stretch, so `verify` still compares narrow ranges by their ends.
+**Left.** A reader that begins at a certificate by a clock that is far off can get a range of over 500 ms, and so date by its end what another dates by its start. In the test's first such case the dates were 4 ms apart. A batch for which no witness gave any time begins at the last certificate that the reader knows. An export refuses a moment in its range, but a book may date it by an earlier certificate. A book of 0.6.0 can have later starts for the first batches of a stretch, so `verify` still compares narrow ranges by their ends.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -77,7 +78,9 @@ func printCut(b *backup.Backup) {
 				edge.Batch+1, end.Last, end.Needs.Batch, end.Needs.Shard, whyMissing(b.Edges, *end.Needs))
 		}
 	}
-	if b.Edges[0].End != nil {
+	if slices.ContainsFunc(b.Edges, func(e follow.Edge) bool { return e.End != nil && e.End.Needs == nil && e.End.Last > e.Batch }) {
+		fmt.Fprintln(stdout, "That was the archive's last cut when it was printed, so each shard ends at its own time. This archive has later batches.")
+	} else if b.Edges[0].End != nil {
 		fmt.Fprintln(stdout, "That is the archive's last cut. Writes that it never got are lost, and each shard's archive ends at its own time.")
 	}
 	for _, unread := range b.Unread {
@@ -93,6 +96,8 @@ func printSilentJobs(jobs []backup.SilentJob) {
 		switch {
 		case job.ID == "":
 			unnamed++
+		case job.PastAnEnd:
+			fmt.Fprintf(stdout, "Kept as too old: %s. A run finished it about when another shard ends, or later. What its program wrote in that shard may be lost. To do it again, give it a new id.\n", recordOrJob(job.ID))
 		case job.Run:
 			fmt.Fprintf(stdout, "Kept as too old: %s. A run finished it after the cut. What its program wrote to the cluster is taken back, and what it did elsewhere is not. To do it again, give it a new id.\n", recordOrJob(job.ID))
 		case job.Unclear:

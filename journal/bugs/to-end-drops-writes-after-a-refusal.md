@@ -14,13 +14,11 @@
 | a pin's write | the decision |
 | a home's forgetting of the decision | the pin's write |
 
-A job that was refused, or whose decision shows that it writes in one shard only, relies on nothing. Each shard ends before its first step whose other half is not kept, until none moves.
+A job that was refused relies on nothing, and nor do the steps at a home that was only read. The pin's write was at first excused too, which was [a new bug](to-end-keeps-a-write-without-its-decision.md). Each shard ends before its first step whose other half is not kept, until none moves.
 
-**Not chosen.** Reading the frames without a replay cannot tell a pin's commit from any other, nor see when a waiting post is decided. Recording the whole archive would take memory for every transfer since the backup.
+**Not chosen.** Reading the frames without a replay cannot tell a pin's commit from any other, nor see when a waiting post is decided. Keeping the record of the whole archive would take memory for every transfer since the backup.
 
 **Test.** `TestTheLastCutOfARandomArchiveHasEveryWriteThatHalvesNoTransfer` gives two or three shards random ends, old indexes and false cites, and compares the cut with the best of all cuts, found by trying each against the workers' record.
 `TestTheEndOfAnArchiveHasAllButHalfATransfer` took the cuts that `--cut` accepts for the whole ones, and so shared the mistake. It now works them out from the transfer's steps.
 
 **Cost.** If the cites leave anything out, one more replay from the backup, with a second copy of all shards in memory. A site that gives such a cut pays that too.
-
-**Left.** A pin's write whose decision the archive lacks is dropped, even if the job only read its home. No log that is left says so.

@@ -15,7 +15,11 @@ import (
 // 1204-9f3c2a71d0b4e655_877-03ab12cd34ef5678. That has no dot, so a Cursor can add one.
 type CutID struct {
 	Shards []Mark // nil if there is no cut
+	// AtEnd says that it was an archive's last, whose shards need not end together. No log shows that once the archive has grown.
+	AtEnd bool
 }
+
+const atEnd = "_end"
 
 // Mark is a batch with the start of its digest, which tells it from that of any other cluster or history.
 type Mark wire.ShortPosition
@@ -36,6 +40,9 @@ func (id CutID) String() string {
 	for _, m := range id.Shards {
 		marks = append(marks, m.String())
 	}
+	if id.AtEnd {
+		return strings.Join(marks, "_") + atEnd
+	}
 	return strings.Join(marks, "_")
 }
 
@@ -45,7 +52,8 @@ func (id CutID) MarshalText() ([]byte, error) { return []byte(id.String()), nil 
 // UnmarshalText takes only what MarshalText gives.
 func (id *CutID) UnmarshalText(text []byte) error {
 	var marks []Mark
-	for word := range strings.SplitSeq(string(text), "_") {
+	words, last := strings.CutSuffix(string(text), atEnd)
+	for word := range strings.SplitSeq(words, "_") {
 		number, digits, _ := strings.Cut(word, "-")
 		var m Mark
 		m.Batch, _ = strconv.ParseUint(number, 10, 64)
@@ -55,6 +63,6 @@ func (id *CutID) UnmarshalText(text []byte) error {
 		}
 		marks = append(marks, m)
 	}
-	id.Shards = marks
+	id.Shards, id.AtEnd = marks, last
 	return nil
 }

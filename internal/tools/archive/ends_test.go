@@ -28,10 +28,11 @@ type job struct {
 }
 
 // kept reports whether a cut should have the job's write at home and at its pin, and whether it halves the job.
+// A write at the pin rests on what the job has read at home, so it needs the decision.
 func (j *job) kept(cut []uint64) (own, far, halved bool) {
 	own = j.own != "" && j.decided <= cut[j.home]
 	far = j.far != "" && (j.ended <= cut[j.pin] || j.pinned <= cut[j.pin] && j.decided <= cut[j.home] && j.forgotten > cut[j.home])
-	return own, far, j.own != "" && j.far != "" && own != far
+	return own, far, j.own != "" && j.far != "" && own != far || far && j.decided > cut[j.home]
 }
 
 type workload struct {
@@ -49,7 +50,7 @@ func (w *workload) name(shard int) string {
 	}
 }
 
-// start returns the steps of a write, a transfer, or a job that only reads its pin. A liar cites batches that are far ahead.
+// start returns the steps of a write, a transfer, or a job that only reads its pin or its home. A liar cites batches that are far ahead.
 func (w *workload) start(id wire.ShortID) []func() {
 	a, b := w.IntN(len(w.logs)), w.IntN(len(w.logs))
 	j := &job{home: min(a, b), pin: max(a, b), own: w.name(min(a, b))}
@@ -68,18 +69,22 @@ func (w *workload) start(id wire.ShortID) []func() {
 		return []func(){func() { j.decided = send(a, home, lie, lt.Acquire(1, lock.Exclusive, j.own), lt.Commit(1, "v")) }}
 	}
 	pin, hold, end := w.logs[j.pin].Worker(id), lt.Acquire(1, lock.Shared, w.name(j.pin)), lt.Commit(1)
-	if w.IntN(3) == 0 {
+	take, op := lt.Acquire(1, lock.Exclusive, j.own), lt.Commit(1, "v")
+	kind := w.IntN(4)
+	if kind == 0 {
+		take, op, j.own = lt.Acquire(1, lock.Shared, j.own), lt.Commit(1), ""
+	}
+	if kind <= 1 {
 		j.far = w.name(j.pin)
 		hold, end = lt.Acquire(1, lock.Exclusive, j.far), lt.Commit(1, "v")
 	}
 	return []func(){
-		func() { send(j.home, home, lt.Acquire(1, lock.Exclusive, j.own)) },
+		func() { send(j.home, home, take) },
 		func() {
 			hold.Verb, hold.Across = wire.Pin, &wire.Across{Home: wire.Ref{Shard: uint16(j.home), Session: home.ID, Op: 1}}
 			j.pinned = send(j.pin, pin, hold)
 		},
 		func() {
-			op := lt.Commit(1, "v")
 			op.Verb, op.Across = wire.Decide, &wire.Across{Legs: wire.Legs{{Pin: wire.Ref{Shard: uint16(j.pin), Session: pin.ID, Op: 1}, Writes: end.Writes}}}
 			j.decided = send(j.home, home, cite(j.pin), op)
 		},
@@ -124,14 +129,15 @@ func (w *workload) greatest(cut, ends []uint64) []uint64 {
 	return best
 }
 
-// archive ends each shard at a random batch, and gives it an index that may be older than its log.
-func (w *workload) archive(t *testing.T) (_ *archive.Archive, ends []uint64) {
-	var logs, listed []followtest.Source
+// archive ends each shard at a random batch, and gives it an index that may be older than its log. Grown has all of each log.
+func (w *workload) archive(t *testing.T) (_, grown *archive.Archive, ends []uint64) {
+	var whole, logs, listed []followtest.Source
 	for _, l := range w.logs {
 		var log followtest.Source
-		for batch := range len(l.Batches) - w.IntN(2)*w.IntN(len(l.Batches)-1) {
+		for batch := range len(l.Batches) {
 			log = append(log, followtest.Stretch(l, batch+1, batch+1))
 		}
+		whole, log = append(whole, log), log[:len(log)-w.IntN(2)*w.IntN(len(log)-1)]
 		logs, listed, ends = append(logs, log), append(listed, log[:w.IntN(len(log)+1)]), append(ends, uint64(len(log)))
 	}
 	shape := archivetest.Shape{PerFile: 6, PerSpan: 1000}
@@ -150,17 +156,19 @@ func (w *workload) archive(t *testing.T) (_ *archive.Archive, ends []uint64) {
 	}
 	a, err := archive.Open(dir, w.File)
 	check(err)
-	return a, ends
+	grown, err = archive.Open(archivetest.Write(t, w.File, shape, whole...), w.File)
+	check(err)
+	return a, grown, ends
 }
 
 func TestTheLastCutOfARandomArchiveHasEveryWriteThatHalvesNoTransfer(t *testing.T) {
-	for seed := range uint64(24) {
+	for seed := range uint64(50) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			w := newWorkload(t, seed)
-			a, ends := w.archive(t)
+			a, grown, ends := w.archive(t)
 			want, target := w.greatest(nil, ends), follow.Target{ToEnd: true}
-			for range 2 { // the second is a site's, which gives the cut
+			for _, a := range []*archive.Archive{a, a, grown} { // the later ones are sites', which give the cut
 				cut, err := a.Reach(t.Context(), target)
 				if err != nil {
 					t.Fatal(err)

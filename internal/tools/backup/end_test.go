@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -80,5 +82,49 @@ func TestARestoreReadsTheLogThatAnOlderIndexLacks(t *testing.T) {
 		if b, err := OpenUntil(t.Context(), d.backup, dir, follow.Target{ToEnd: true}); err == nil || !strings.Contains(err.Error(), "--cut ") {
 			t.Errorf("a copy that was cut off gives %+v, %v", b, err)
 		}
+	}
+}
+
+// The program of such a run may have written in the shard that ends first.
+func TestTheLastCutDoubtsTheRunsAfterAnotherShardsEnd(t *testing.T) {
+	bank := followtest.NewBank(t)
+	d := &jobLog{Disk: bank.Disks[0], t: t, session: 10, moment: follow.Target{ToEnd: true}}
+	bank.Show()
+	for _, disk := range bank.Disks {
+		disk.Checkpoint()
+	}
+	followtest.Serve(t, 3, bank.Disks[:]...)
+	d.backup = backUpUnder(t, d.Disk, bank.File)
+	var logs [2]followtest.Source
+	wait := func() {
+		now := max(d.Now, bank.Disks[1].Now) + int64(time.Second)
+		for shard, disk := range bank.Disks {
+			for _, at := range []int64{disk.Now, now} { // a stretch is certified when it is made
+				disk.Wait(time.Duration(at - disk.Now))
+				for batch := len(logs[shard]) + 1; batch <= len(disk.Batches); batch++ {
+					logs[shard] = append(logs[shard], followtest.Stretch(disk.Log, batch, batch))
+				}
+			}
+		}
+	}
+	early, late := "{"+bank.Names[0]+"}/early", "{"+bank.Names[0]+"}/late"
+	done := byRun.DoneElsewhere()
+	d.end(early, 0, done)
+	wait()
+	short := logs[1]
+	wait()
+	d.end(late, 0, done)
+	wait()
+	shape := archivetest.Shape{PerFile: 100, PerSpan: 1000}
+	grown := archivetest.Write(t, d.File, shape, logs[0], logs[1])
+	d.restore(grown, ended(early, 0, done), ended(late, 0, done))
+
+	owners := d.restore(archivetest.Write(t, d.File, shape, logs[0], short), ended(early, 0, done), ended(late, 0, wire.Unclear))
+	if want := []SilentJob{{ID: wire.OncePrefix + late, Unclear: true, Run: true, PastAnEnd: true}}; !slices.Equal(owners.Silent, want) || owners.OnceIDs != 2 {
+		t.Errorf("of %d ids it lists %+v, want %+v", owners.OnceIDs, owners.Silent, want)
+	}
+	d.moment = follow.Target{Cut: owners.Cut}
+	if sites := d.restore(grown, ended(early, 0, done), ended(late, 0, wire.Unclear)); sites.Sum != owners.Sum {
+		t.Error("a site whose archive goes further gets another sum")
 	}
 }

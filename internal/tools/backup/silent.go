@@ -16,6 +16,8 @@ type SilentJob struct {
 	// Unclear says that it may have written a record. Otherwise it wrote none, though it may have deleted one that had no value.
 	Unclear bool
 	Run     bool // a `run` has done it, so any writes were made by other commands
+	// PastAnEnd says that the cut has that run's ending, but ends earlier in another shard.
+	PastAnEnd bool
 }
 
 type silentJobs struct {

@@ -10,6 +10,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
 	"github.com/lockledger/lockledger/internal/base/sig"
@@ -29,6 +30,14 @@ type stopped struct {
 	endings map[ledger.IDKey][]ending // of each id, from that of its first such job on
 	unread  []error                   // what the archive lacks
 	silent  silentJobs
+	runs    []run
+}
+
+// run is a job that a `run` has finished.
+type run struct {
+	ending
+	id   string
+	time time.Time // at the latest
 }
 
 func newStopped() *stopped {
@@ -57,21 +66,45 @@ func doneByRun(m wire.Memo) bool {
 	return m.Ending() == wire.JobDone && m.HasChanges(run) && m != wire.NewMemo(nil, run).DoneElsewhere()
 }
 
-// doubtRuns passes on as unclear the jobs that runs have finished in a ledger's last batch. Such a job's program
+// doubtRuns passes on as unclear the jobs that runs have finished in a batch. Such a job's program
 // may have acted elsewhere, which a cut keeps, or written through other commands, which a cut takes back.
-func (s *stopped) doubtRuns(l *ledger.Ledger, jobs []ledger.EndedJob, note func(ledger.EndedJob)) {
+func (s *stopped) doubtRuns(step *follow.Step, jobs []ledger.EndedJob, note func(ledger.EndedJob)) {
 	if len(jobs) == 0 {
 		return
 	}
 	names := map[ledger.IDKey]string{}
-	for _, e := range l.Steps(nil) {
+	for _, e := range step.Ledger.Steps(nil) {
 		if e.Kind.Writes() && wire.IsOnce(e.Name) {
 			names[ledger.KeyOf(e.Name)] = string(e.Name)
 		}
 	}
 	for _, job := range jobs {
 		note(s.silent.stop(job, SilentJob{ID: names[job.Key], Unclear: true, Run: true}))
+		if id, written := names[job.Key]; written { // or else it is only kept for another retention
+			s.runs = append(s.runs, run{ending{job, step.Header.Shard, step.Header.Index}, id, step.Latest})
+		}
 	}
+}
+
+// doubtRunsPastAnEnd adds to jobs the runs that an archive's last cut has, though it ends earlier in
+// another shard, where their programs may have written. It returns their ids.
+func (s *stopped) doubtRunsPastAnEnd(b *Backup, jobs map[ledger.IDKey]ledger.EndedJob) map[ledger.IDKey]bool {
+	doubted := map[ledger.IDKey]bool{}
+	for _, r := range s.runs {
+		if !b.Cut.AtEnd || r.batch > b.Batches[r.shard] || r.Issued != 0 && b.lapsed.Has(r.Issued) {
+			continue
+		}
+		for shard, edge := range b.Edges {
+			if shard != int(r.shard) && edge.Earliest.Before(r.time.Add(wire.ClocksAgree)) {
+				job := s.silent.stop(r.EndedJob, SilentJob{ID: r.id, Unclear: true, Run: true, PastAnEnd: true})
+				if later, has := jobs[r.Key]; has {
+					job = merge(job, later)
+				}
+				jobs[r.Key], doubted[r.Key] = job, true
+			}
+		}
+	}
+	return doubted
 }
 
 // findStopped replays an archive from a backup to its end. After a gap or damage it goes on from the next saved state,
@@ -153,7 +186,7 @@ func (s *stopped) replay(r *follow.Replay, shard uint16) {
 				note(job)
 			}
 		})
-		s.doubtRuns(step.Ledger, runs, note)
+		s.doubtRuns(step, runs, note)
 		s.silent.judge(step.Ledger, shard, silent, note)
 		eachTooOld(step, note)
 	}
@@ -229,6 +262,7 @@ func (s *stopped) after(batches []uint64, lapsed ledger.Lapsed) map[ledger.IDKey
 // addTo gives a backup the ids that its cut lacks, or has for an earlier job. They go into its sum, so that every site must find the same.
 func (s *stopped) addTo(b *Backup) error {
 	jobs, ofCut, replaced := s.after(b.Batches, b.lapsed), b.Each, 0
+	doubted := s.doubtRunsPastAnEnd(b, jobs)
 	later := func(k *ledger.Kept) (job ledger.EndedJob, has bool) {
 		if wire.IsOnce(k.Name) {
 			job, has = jobs[k.EndedJob().Key]
@@ -238,6 +272,9 @@ func (s *stopped) addTo(b *Backup) error {
 	err := ofCut(func(k *ledger.Kept) {
 		if job, has := later(k); !has {
 			return
+		} else if doubted[job.Key] {
+			jobs[job.Key] = merge(job, k.EndedJob())
+			replaced++
 		} else if jobs[job.Key] = merge(k.EndedJob(), job); jobs[job.Key] == k.EndedJob() {
 			delete(jobs, job.Key)
 		} else {

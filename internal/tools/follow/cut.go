@@ -152,6 +152,7 @@ func (c *Cut) Name() (id feed.CutID) {
 	for _, l := range c.Ledgers {
 		id.Shards = append(id.Shards, feed.MarkOf(l.Tip().Index, l.Tip().Hash))
 	}
+	id.AtEnd = c.ID.AtEnd
 	return id
 }
 

@@ -15,6 +15,10 @@ import (
 // that another never got. It is taken back to before its first batch that cites a missing one, and so on until none does.
 // That cut is whole. halves.go then adds what it has left out without need.
 
+// To judge a cut that was once the last, this many batches after it are read, or ten seconds at the least. They may
+// show that a job was refused, or a cite false. All of them would take memory for every transfer since.
+const pastEnd = 10_000
+
 // End is how one shard's archive ends, and how much of it the last cut keeps.
 type End struct {
 	Last uint64 // the last batch that can be read, without a gap from the backup
@@ -22,6 +26,7 @@ type End struct {
 	Needs *BatchID
 
 	keep feed.Mark
+	most feed.Mark // that it may keep
 	time time.Time // of Last, at the earliest
 	why  error     // no more can be read
 }
@@ -30,14 +35,16 @@ func cutOf(ends []End) (cut feed.CutID) {
 	for _, e := range ends {
 		cut.Shards = append(cut.Shards, e.keep)
 	}
+	cut.AtEnd = len(ends) > 1
 	return cut
 }
 
 func sameCut(a, b []End) bool { return slices.Equal(cutOf(a).Shards, cutOf(b).Shards) }
 
 // findEnd returns how the last cut ends in each shard. byClocks keeps more if only the witnesses' times show a cite to be false.
-func (t *tracks) findEnd(ctx context.Context) (sure, byClocks []End, _ error) {
-	ends, err := t.endByCites(ctx)
+// If within is set, no shard goes beyond its mark there.
+func (t *tracks) findEnd(ctx context.Context, within []feed.Mark) (sure, byClocks []End, _ error) {
+	ends, err := t.endByCites(ctx, within)
 	if err != nil || !slices.ContainsFunc(ends, func(e End) bool { return e.Needs != nil }) {
 		return ends, ends, err
 	}
@@ -51,13 +58,23 @@ func (t *tracks) findEnd(ctx context.Context) (sure, byClocks []End, _ error) {
 }
 
 // endByCites finds the last cut that has all that it cites.
-func (t *tracks) endByCites(ctx context.Context) ([]End, error) {
+func (t *tracks) endByCites(ctx context.Context, within []feed.Mark) ([]End, error) {
 	ends := make([]End, len(t.all))
 	_ = t.each(func(k *track) error {
 		e := &ends[k.shard]
-		e.keep = feed.MarkOf(k.start, k.base.Hash)
-		e.why = t.read(ctx, k, func(b scanned) { e.keep, e.time = feed.MarkOf(b.Header.Index, b.Position.Hash), b.when().Earliest })
-		e.Last = e.keep.Batch
+		reading, stop := context.WithCancel(ctx)
+		defer stop()
+		e.most = feed.MarkOf(k.start, k.base.Hash)
+		e.why = t.read(reading, k, func(b scanned) {
+			e.most, e.time = feed.MarkOf(b.Header.Index, b.Position.Hash), b.when().Earliest
+			if within != nil && b.Header.Index >= within[k.shard].Batch+pastEnd {
+				stop()
+			}
+		})
+		if e.Last = e.most.Batch; within != nil {
+			e.most = within[k.shard]
+		}
+		e.keep = e.most
 		return nil
 	})
 	for moved := len(ends) > 1; moved; {
@@ -107,7 +124,7 @@ func (t *tracks) takeBack(ctx context.Context, k *track, ends []End, e *End) err
 
 // aimAtEnd makes the last cut the target. It fails if the archive goes on after a gap or damage, since that cut would then drop log that exists.
 func (t *tracks) aimAtEnd(ctx context.Context) error {
-	ends, byClocks, err := t.findEnd(ctx)
+	ends, byClocks, err := t.findEnd(ctx, nil)
 	if err != nil {
 		return err
 	}
@@ -133,9 +150,9 @@ func (t *tracks) aimAtEnd(ctx context.Context) error {
 		"  --cut %v   ends before that transfer\n  --cut %v   keeps the later writes too, and halves an honest worker's transfer only if the clocks were wrong", t.target.Cut, cutOf(byClocks))
 }
 
-// isEnd reports whether the target is the last cut. Its shards need not end together, since no cut has more of any.
-func (t *tracks) isEnd(ctx context.Context) bool {
-	sure, byClocks, err := t.findEnd(ctx)
+// isEnd reports whether the target is the last cut, of all or of those within some marks. Its shards need not end together, since no cut had more of any.
+func (t *tracks) isEnd(ctx context.Context, within []feed.Mark) bool {
+	sure, byClocks, err := t.findEnd(ctx, within)
 	for _, ends := range [][]End{byClocks, sure} {
 		if err == nil && slices.Equal(cutOf(ends).Shards, t.target.Cut.Shards) {
 			t.ends = ends
@@ -146,7 +163,7 @@ func (t *tracks) isEnd(ctx context.Context) bool {
 
 // offerEnd adds the last cut to the error for a target that lies beyond the archive.
 func (t *tracks) offerEnd(ctx context.Context, why error) error {
-	ends, _, err := t.findEnd(ctx)
+	ends, _, err := t.findEnd(ctx, nil)
 	if err != nil {
 		return errors.Join(why, err)
 	}

@@ -70,6 +70,13 @@ func TestTheEndOfAnArchiveHasAllButHalfATransfer(t *testing.T) {
 			if _, err := a.restore(t, follow.Target{Cut: cut.ID}); err != nil {
 				t.Errorf("with batches %d and %d, its cut is refused: %v", home, pin, err)
 			}
+			// Once the archive has grown, the cuts that pass as its former ends are the whole ones.
+			a.stretches = all
+			former := a.cutAt(home, pin)
+			former.Cut.AtEnd = true
+			if _, err := a.restore(t, former); (err == nil) != slices.Contains(whole, [2]uint64{uint64(home), uint64(pin)}) {
+				t.Errorf("batches %d and %d as a former end: %v", home, pin, err)
+			}
 		}
 	}
 	if len(outcomes) != 3 {
@@ -88,6 +95,26 @@ func TestTheEndOfAnArchiveKeepsAShardThatGoesOnLonger(t *testing.T) {
 		} else if cut.Time.After(cut.Edges[1].Latest) {
 			t.Errorf("the cut is as of %v, but lacks shard 1 from %v on", cut.Time, cut.Edges[1].Latest)
 		}
+	}
+}
+
+func TestTheEndOfAnArchiveStaysACutOnceTheShortShardHasGrown(t *testing.T) {
+	a, _, early := inTurn(t, 3*time.Second)
+	whole := a.stretches[1]
+	a.stretches[1] = whole[:early-1]
+	first, err := a.restore(t, a.end())
+	if err != nil {
+		t.Fatal(err)
+	}
+	var printed feed.Cursor
+	if err := printed.UnmarshalText([]byte(first.Name().String())); err != nil {
+		t.Fatal(err)
+	}
+	a.stretches[1] = whole
+	if again, err := a.restore(t, follow.Target{Cut: printed.Cut}); err != nil {
+		t.Error(err)
+	} else if a.Values(again) != a.Values(first) || !again.Time.Equal(first.Time) || again.ID.String() != printed.String() {
+		t.Errorf("the cut %v has %q as of %v, and then %v has %q as of %v", printed, a.Values(first), first.Time, again.ID, a.Values(again), again.Time)
 	}
 }
 
@@ -140,6 +167,7 @@ func TestWhatLiesBeyondAnArchiveIsRefusedWithItsLastCut(t *testing.T) {
 	a := newArchived(t)
 	a.pass(time.Millisecond)
 	last := a.cutAt(len(a.stretches[0]), len(a.stretches[1]))
+	last.Cut.AtEnd = true
 	afterGap := a.end()
 	afterGap.Listed[1] += 100
 	for want, target := range map[string]follow.Target{"give --to-end": {Until: a.moment(0).Add(time.Hour)}, "it has a gap there": afterGap} {

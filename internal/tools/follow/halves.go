@@ -33,15 +33,17 @@ type half struct {
 	belied bool
 }
 
-// tail is the Recorder of one shard's log after a cut.
+// tail is the Recorder of one shard's log after a cut. Of the log before that, it keeps the steps of the transfers that are still under way.
 type tail struct {
+	after  uint64 // the cut's last batch
 	step   *Step
 	batch  feed.Batch
 	last   feed.Mark // that has been recorded
 	steps  map[legStep]uint64
 	halves []half
-	// alone has the legs whose transfers write no other record.
-	alone map[feed.Digest]bool
+	// free has the steps that rely on no other: all of a refused job, and those at a home that was only read.
+	// The pin's write still needs that home's decision, since it rests on what was read there.
+	free map[legStep]bool
 	// lacks is as in a half, and lackedUntil the earliest end of an archive that has been cited beyond it.
 	lacks       *BatchID
 	lackedUntil time.Time
@@ -65,14 +67,27 @@ func (r *tail) Add(d *feed.Draft) {
 		for _, leg := range step.Legs {
 			s := legStep{leg.ID, step.Kind}
 			r.steps[s] = d.Batch
-			if refused || step.Kind == feed.Commit && !writes && len(step.Legs) == 1 {
-				r.alone[leg.ID] = true
-			} else if step.Kind != feed.Pinned && (step.Kind != feed.Unpinned || writes) {
+			switch {
+			case d.Batch <= r.after && (step.Kind == feed.Unpinned || step.Kind == feed.Forgotten):
+				r.forget(leg.ID)
+			case refused || step.Kind == feed.Commit && !writes && len(step.Legs) == 1:
+				for kind := range relies {
+					r.free[legStep{leg.ID, kind}] = refused || kind != feed.Unpinned
+				}
+			case d.Batch > r.after && step.Kind != feed.Pinned && (step.Kind != feed.Unpinned || writes):
 				r.halves = append(r.halves, half{s, d.Batch, r.last, r.lacks, r.lackedUntil.Sub(r.step.Latest) > time.Duration(longStep)})
 			}
 		}
 	}
 	r.last = d.Mark
+}
+
+func (r *tail) forget(leg feed.Digest) {
+	for kind, other := range relies {
+		delete(r.free, legStep{leg, kind})
+		delete(r.steps, legStep{leg, kind})
+		delete(r.steps, legStep{leg, other})
+	}
 }
 
 // judge reports whether there are writes, and whether they only say that a job was refused, which writes no record in any shard.
@@ -87,7 +102,7 @@ func (r *tail) judge(writes feed.Writes) (some, refused bool) {
 	return len(writes) > 0, len(writes) > 0
 }
 
-// readTail replays a shard to its end in a cut, and records the rest.
+// readTail replays a shard, and records what follows its end in a cut.
 func (t *tracks) readTail(ctx context.Context, l *ledger.Ledger, shard uint16, ends []End) (*tail, error) {
 	source, err := t.logs(shard, l.Tip().Index)
 	if err != nil {
@@ -95,13 +110,13 @@ func (t *tracks) readTail(ctx context.Context, l *ledger.Ledger, shard uint16, e
 	}
 	replay := NewReplay(ctx, t.file, shard, l, source)
 	defer replay.Close()
-	if err := replay.To(ends[shard].keep.Batch); err != nil {
-		return nil, err
-	}
-	r := &tail{steps: map[legStep]uint64{}, alone: map[feed.Digest]bool{}}
+	r := &tail{after: ends[shard].keep.Batch, steps: map[legStep]uint64{}, free: map[legStep]bool{}}
 	for l.RecordChanges(r); l.Tip().Index < ends[shard].Last; l.RecordTip() {
 		if r.step, err = replay.Step(); err != nil {
 			return nil, err
+		}
+		if l.Tip().Index <= r.after {
+			continue
 		}
 		for _, c := range (scanned{Batch: r.step.Batch}).cites(t.file) {
 			if end := &ends[c.shard]; beyond(end.Last, c.Index) {
@@ -141,7 +156,7 @@ func (all tails) find(s legStep) (_ BatchID, found bool) {
 
 // needs returns the batch with the step that a half relies on, or nil if it needs none. With byClocks, it believes no cite that the times belie.
 func (all tails) needs(h half, byClocks bool) *BatchID {
-	if slices.ContainsFunc(all, func(r *tail) bool { return r.alone[h.leg] }) {
+	if slices.ContainsFunc(all, func(r *tail) bool { return r.free[h.legStep] }) {
 		return nil
 	} else if at, found := all.find(legStep{h.leg, relies[h.kind]}); found {
 		return &at
@@ -155,8 +170,8 @@ func (all tails) needs(h half, byClocks bool) *BatchID {
 // extend returns the greatest cut that has each transfer whole, given the one after which the tails begin.
 func (all tails) extend(least []End, byClocks bool) []End {
 	ends := slices.Clone(least)
-	for shard, r := range all {
-		ends[shard].keep, ends[shard].Needs = r.last, nil
+	for shard := range ends {
+		ends[shard].keep, ends[shard].Needs = ends[shard].most, nil
 	}
 	for moved := true; moved; {
 		moved = false

@@ -94,7 +94,7 @@ type tracks struct {
 	logs   Logs
 	target Target
 	all    []*track
-	ends   []End // set if the target is the last cut
+	ends   []End // set if the target is the last cut, or was
 	// liars have cited a digest that is not the batch's.
 	liars map[wire.SessionID]bool
 }
@@ -159,6 +159,9 @@ func (t *tracks) reach(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if t.target.Cut.AtEnd && t.ends == nil {
+		t.isEnd(ctx, t.target.Cut.Shards) // or else it is judged like any other cut
+	}
 	return t.each(t.advance)
 }
 
@@ -172,7 +175,7 @@ func (t *tracks) keepWhole(ctx context.Context, vouchers []Vouchers) error {
 		ofBackup = append(ofBackup, cites)
 	}
 	if t.ends == nil {
-		if err := t.meetCites(ctx, vouchers); err == nil || t.target.Cut.IsZero() || !t.isEnd(ctx) {
+		if err := t.meetCites(ctx, vouchers); err == nil || t.target.Cut.IsZero() || !t.isEnd(ctx, nil) {
 			return err
 		}
 	}
@@ -282,7 +285,7 @@ func (t *tracks) lookBeyond(ctx context.Context) error {
 	if t.target.Cut.IsZero() || t.ends != nil {
 		return nil
 	}
-	if err := t.together(ctx); err != nil && !t.isEnd(ctx) {
+	if err := t.together(ctx); err != nil && !t.isEnd(ctx, nil) {
 		return err
 	}
 	return nil
@@ -296,6 +299,7 @@ func (t *tracks) finish(ctx context.Context, ledgers []*ledger.Ledger, vouchers 
 	}
 	c := &Cut{Ledgers: ledgers, Vouchers: vouchers, Doubts: doubts, Salvaged: len(doubts) > 0}
 	c.ID = c.Name()
+	c.ID.AtEnd = len(t.ends) > 1
 	for _, k := range t.all {
 		tip := k.Ledger.Tip()
 		c.Batches = append(c.Batches, tip.Index)

@@ -310,7 +310,8 @@ func TestWhereAReaderBeginsMovesNoDate(t *testing.T) {
 			want := whole.date(s, w.quorums)
 			for _, before := range certified {
 				for i, got := range newDater(before).date(s, w.quorums) {
-					if got.width() <= near && want[i].width() <= near && (got.latest != want[i].latest || len(got.times) > 0 && got.date() != want[i].date()) {
+					wider := max(got.width(), want[i].width())
+					if wider <= near && got.latest != want[i].latest || wider <= apart && len(got.times) > 0 && got.date() != want[i].date() {
 						t.Fatalf("seed %d: batch %d is dated %v, but %v from a later start", seed, s.Batches[i].Position.Index, want[i].span, got.span)
 					}
 				}
