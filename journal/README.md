@@ -4,7 +4,7 @@ Each file here records one decision: the problem, the options with their numbers
 decision may have replaced an earlier one. [The manual](../README.md#documentation) describes the product as it is today.
 
 [bugs/](bugs) has a file for each bug, under the name that its test or [known issue](../docs/known-issues.md) uses.
-"Format 1" is the data of release 0.1.0. "Rules 1" to "rules 5" are the lock rules of 0.2.0 to 0.6.0. [What the fixes of 0.5.0 cost](cost-of-fixes.md) has a page of its own.
+"Format 1" is the data of release 0.1.0. "Rules 1" to "rules 6" are the lock rules of 0.2.0 to 0.7.0. What the fixes of [0.5.0](cost-of-fixes.md) and [0.7.0](cost-of-fixes-0.7.0.md) cost has a page each.
 
 ## Grants, proofs and signatures
 
@@ -57,6 +57,7 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [Plain checkpoint files, not Pebble](storage.md)
 - [Losing a region](regions.md)
 - [Spares after an outage](spares-after-an-outage.md)
+- [Room for the next checkpoint](room-for-a-checkpoint.md)
 
 ## Transfers across shards
 
@@ -65,6 +66,7 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [Freeing a dead worker's pins](orphans.md)
 - [Pins reserve what they add](pin-reservations.md)
 - [A fee account that several shards credit](credits-across-shards.md)
+- [Room for posts](room-for-posts.md)
 
 ## Jobs that may be repeated
 
@@ -73,6 +75,7 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [Dated `Once` ids](dated-ids.md)
 - [The client stops guessing about `Once` ids](client-ids.md)
 - [Finding a spent id with one look](ids-in-one-look.md)
+- [A call-off bars the first mark before it saves the id](calling-off-a-run.md)
 
 ## Memory, links and overload
 
@@ -124,6 +127,8 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [Import keeps its values on disk](import-memory.md)
 - [What 25,000 links cost, and where their tail came from](many-links.md)
 - [Leaving an agent that still answers, and going back to one](choosing-an-agent.md)
+- [One set of states for four clients](stream-states.md)
+- [A line at the agent](a-line-at-the-agent.md)
 
 ## Backups, restores and upgrades
 
@@ -143,6 +148,8 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [One release at a time](one-release.md)
 - [Upgrades while the cluster serves](rolling-upgrades.md)
 - [A backup's ledger needs no values](backup-in-outline.md)
+- [Freezing what rules 5 did](fixture-of-rules-5.md)
+- [One date for restores, exports and statements](one-date.md)
 
 ## Watching and auditing
 
@@ -166,6 +173,7 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [Watchers](watchers.md)
 - [Many readers of the change feed](many-readers.md)
 - [An hour of the main job in the books](an-hour-of-books.md)
+- [When an answer about the past is whole](whole-answers.md)
 
 ## Speed
 
@@ -275,3 +283,4 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [The independent check of 0.6.0](independent-check-0.6.0.md)
 - [Clusters under a fake clock](clusters-under-synctest.md)
 - [A quick `go test`](quick-tests.md)
+- [One record that raised an alarm, and was not kept](an-unexplained-alarm.md)

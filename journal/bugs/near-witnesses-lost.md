@@ -16,3 +16,8 @@ Forgetting the shortest round when the signers change was not tried: they change
 **Test.** `TestARoundTripThatGrowsStallsNoJob`. Its longest job took 2 s or more. With eight seeds it now takes under 1 s. `TestOneQuickGreetingShowsThatThePathIsNoLonger` guards the way back. In the case that showed it, no call fails.
 
 **Cost.** An overloaded client sends each witness one small message a round.
+
+## It is back
+
+An independent test of 0.6.0 found it again, as early refusals of 2 to 6% of the calls: in every run on three cores, and in one of three on twelve. 0.5.0 passes. **It is open, and no new fix has been tried.**
+The refusals at the client's door came with 0.6.0, so they are the place to look. `test/known/near-witnesses-lost` shows it, and fails if a tenth of the calls is refused or a lock is lost.
