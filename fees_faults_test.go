@@ -13,6 +13,7 @@ import (
 	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/host/patient"
+	"github.com/lockledger/lockledger/internal/host/seats"
 	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/netfault"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -130,17 +131,17 @@ func (b *bank) startPayments(n int, payer func(i int) string) (wait func()) {
 
 func TestPaymentsBeyondTheClientsRoomWaitWithNothingHeld(t *testing.T) {
 	lengthy.Test(t)
-	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Shards: 9, Agents: new(0)}) // so that each shard's share is small
+	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Shards: 3, Agents: new(0)})
 	paid := withFee(b.on(0, "early"), lockledger.Once("paid"+cluster.LastShardTag))
 	b.apply(nil, paid...)
-	_, most := b.PostsUnderWay(0, 8)
+	const most = seats.PerShard
 	var payers []lockledger.Lock
-	payer := func(i int) string { return b.on(0, fmt.Sprint("payer", i%500)) }
-	for i := range 500 {
+	payer := func(i int) string { return b.on(0, fmt.Sprint("payer", i%4000)) }
+	for i := range 4000 {
 		payers = append(payers, lockledger.Exclusive(payer(i)))
 	}
 	holder, wait := b.hold(payers...), b.startPayments(most+100, payer)
-	b.until("the gate is full", func() bool { n, _ := b.PostsUnderWay(0, 8); return n == most })
+	b.until("the gate is full", func() bool { return b.PostsBegun(0, 2) == most+100 })
 
 	if err := b.ApplyWithin(b.ctx, 1500*time.Millisecond, withFee(b.on(0, "late"))...); !errors.Is(err, lockledger.ErrUnavailable) {
 		t.Errorf("a payment that finds no room in time gives %v", err)
@@ -157,9 +158,9 @@ func TestFewPaymentsTakeRoomWhileTheirPayersShardIsSilent(t *testing.T) {
 	b := newCutBank(t)
 	heal := b.silence(0)
 	wait := b.startPayments(payments, func(i int) string { return b.on(0, fmt.Sprint("payer", i)) })
-	b.until("some have begun", func() bool { n, _ := b.PostsUnderWay(0, 1); return n >= 256 })
+	b.until("some have begun", func() bool { return b.PostsBegun(0, 1) >= seats.Few })
 	b.has(feeAccount, "nil")
-	if n, _ := b.PostsUnderWay(0, 1); n > payments/2 {
+	if n := b.PostsBegun(0, 1); n > payments/2 {
 		t.Errorf("%d have room in the fee account's shard", n)
 	}
 	heal()

@@ -10,4 +10,4 @@
 
 **Tests.** `TestWorkEndsWithLittleRoomAndASilentHome` in `models/posts` finds the deadlock in two steps without the rule. `TestPaymentsBeyondTheClientsRoomWaitWithNothingHeld` tests the gate. All 110,000 payments are now made.
 
-**Cost.** A call at the gate has no place in any queue. A backlog that fills a gate holds up the client's other payments from that shard to a busy record, which before took 100,000.
+**Cost.** A call at the gate has no place in any queue. A backlog of 16,384 holds up the client's other payments from that shard to a busy record, which before took 100,000.

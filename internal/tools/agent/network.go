@@ -20,6 +20,7 @@ import (
 	"github.com/lockledger/lockledger/internal/host/ask"
 	"github.com/lockledger/lockledger/internal/host/eager"
 	"github.com/lockledger/lockledger/internal/host/profiles"
+	"github.com/lockledger/lockledger/internal/host/seats"
 	"github.com/lockledger/lockledger/internal/host/shell"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
@@ -87,6 +88,7 @@ type guest struct {
 	*network
 	key    *key
 	weight int64 // under the table's mutex
+	seats  seats.Caller
 	// By shell.Now, bytes have last come then, and its line was last served then. The later saves each call a reading of that clock.
 	heard    atomic.Int64
 	caughtUp time.Duration // under the table's mutex

@@ -14,6 +14,7 @@ import (
 	"github.com/lockledger/lockledger/internal/host/foreseen"
 	"github.com/lockledger/lockledger/internal/host/inturn"
 	"github.com/lockledger/lockledger/internal/host/patient"
+	"github.com/lockledger/lockledger/internal/host/seats"
 	"github.com/lockledger/lockledger/internal/host/shell"
 	"github.com/lockledger/lockledger/internal/host/started"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -201,6 +202,9 @@ func (c *call) runRequest(ctx context.Context) (err error) {
 	}
 	ctx, cancel := c.table.agent.room.untilStopping(c.withTerms(ctx), grace)
 	defer cancel()
+	if g := c.table.guest; g != nil { // the callers' shares of --max-grants bound their sum
+		ctx = seats.For(ctx, &g.seats)
+	}
 	if c.Has(stream.Repeatable) {
 		ctx = foreseen.Repeatable(ctx)
 	}
