@@ -108,7 +108,7 @@ func checkWrites(writes []stream.Change, locks []stream.Lock, most int) error {
 
 func (c *call) runEnding(ctx context.Context) error {
 	if c.unconfirmed {
-		if err := c.table.guest.confirm(ctx, c.ends); err != nil {
+		if err := c.table.guest.confirm(c.ends); err != nil {
 			return err
 		}
 	}

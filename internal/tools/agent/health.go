@@ -32,7 +32,7 @@ func (h *health) ready() error {
 	if h.stopping.Err() != nil {
 		return errStopping
 	}
-	if s := h.standing.Load(); s != nil && s.blind() {
+	if s := h.standing.Load(); s != nil && s.blindAt(clock()) {
 		return errBlind
 	}
 	return h.probe()

@@ -11,7 +11,6 @@ import (
 
 	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/core/access"
-	"github.com/lockledger/lockledger/internal/host/shell"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 )
 
@@ -78,13 +77,12 @@ type keys struct {
 	files  int // that their links may take
 	weight atomic.Int64
 
-	mu       sync.Mutex
-	byCert   map[cluster.Credential]*key
-	inOrder  []*key
-	arrived  chan struct{} // closed and replaced when a key is added
-	answered chan struct{} // likewise when a witness answers
-	places   int
-	links    int
+	mu      sync.Mutex
+	byCert  map[cluster.Credential]*key
+	inOrder []*key
+	arrived chan struct{} // closed and replaced when a key is added
+	places  int
+	links   int
 }
 
 // join adds a link to its key. It must leave, unless there is an error.
@@ -134,23 +132,6 @@ func (ks *keys) after(place int) (lot []*key, all int, arrived <-chan struct{}) 
 	return slices.Clone(ks.inOrder[from:min(from+access.MaxKeys, len(ks.inOrder))]), len(ks.inOrder), ks.arrived
 }
 
-// awaitConfirmed returns nil once the witnesses have lately answered for a key.
-func (ks *keys) awaitConfirmed(ctx context.Context, k *key) error {
-	for {
-		ks.mu.Lock()
-		denial, answered := k.denial, ks.answered
-		ks.mu.Unlock()
-		if denial != nil || k.confirmedAt(shell.Now()) {
-			return denial
-		}
-		select {
-		case <-answered:
-		case <-ctx.Done():
-			return fmt.Errorf("%w (%w)", errUnconfirmed, context.Cause(ctx))
-		}
-	}
-}
-
 // heard takes a witness's answer to a question that was sent at some time. Any one can take rights away, since the others may not have come as far.
 func (ks *keys) heard(from witness, asked time.Duration, lot []*key, found []access.Curtailment) {
 	ks.mu.Lock()
@@ -170,8 +151,6 @@ func (ks *keys) heard(from witness, asked time.Duration, lot []*key, found []acc
 			close(k.known)
 		}
 	}
-	close(ks.answered)
-	ks.answered = make(chan struct{})
 }
 
 func (k *key) curtail(c access.Curtailment) {

@@ -43,7 +43,9 @@ func (c *call) joinLine() {
 	c.state, t.calls[c.Number] = inLine, c
 	t.line.waiting, t.line.bytes = append(t.line.waiting, c), t.line.bytes+c.Bytes()
 	t.caller.charge(c.Bytes())
-	t.setDue(c, c.deadline)
+	if t.setDue(c, c.deadline); c.deadline == 0 && c.Has(stream.OneTry) && t.guest != nil {
+		t.setDue(c, clock()+t.guest.standing.patience)
+	}
 	if !t.line.listed {
 		t.line.listed = true
 		t.agent.lines.add(t)
@@ -67,6 +69,18 @@ func (c *call) giveUpPlace(cause error) {
 	c.answer(nil, cause)
 	c.Call = stream.Call{} // the line keeps the rest for a while
 	c.table.agent.lines.wake()
+}
+
+// placeIsDue ends a request at its deadline. One that has none, and is to give up in an outage as the client does, ends only in that.
+func (c *call) placeIsDue(now time.Duration) {
+	switch t := c.table; {
+	case c.deadline != 0:
+		c.giveUpPlace(context.DeadlineExceeded)
+	case errors.Is(t.line.reason, errUnconfirmed):
+		c.giveUpPlace(errBlind)
+	default:
+		c.due = now + t.guest.standing.patience
+	}
 }
 
 // callNext begins the requests that can now be admitted, and reports whether that has emptied the line.

@@ -55,7 +55,7 @@ func (a *Agent) serveNetwork(accepting, until context.Context, l net.Listener, p
 	var files syscall.Rlimit
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // it fails only for an unknown resource
 	limit, member := int(min(files.Cur, math.MaxInt32)), unwaited.Member(a.sessions.usual)
-	n := &network{poller: poller, newlyBarred: make(chan struct{}, 1), keys: keys{member: member, files: int(waitersShare * float64(limit)), byCert: map[cluster.Credential]*key{}, arrived: make(chan struct{}), answered: make(chan struct{})}}
+	n := &network{poller: poller, newlyBarred: make(chan struct{}, 1), keys: keys{member: member, files: int(waitersShare * float64(limit)), byCert: map[cluster.Credential]*key{}, arrived: make(chan struct{})}}
 	n.standing.keys, n.standing.lines, n.standing.patience = &n.keys, &a.lines, blindAfter
 	n.standing.heard.Store(int64(clock()))
 	a.health.standing.Store(&n.standing)
@@ -137,7 +137,7 @@ func (g *guest) admit(c *call) error {
 		return err
 	case !confirmed && g.barred.Load():
 		return errBarred
-	case !confirmed && g.standing.blind():
+	case !confirmed && g.standing.blindAt(c.asked):
 		return errBlind
 	case !confirmed:
 		return errUnconfirmed
@@ -163,12 +163,17 @@ func (g *guest) mustConfirm(grant *call) bool {
 	return !g.isConfirmed() || grant.rights != g.key.rights.Load()
 }
 
-// confirm returns nil once the witnesses have said that the key may still end this grant with a write.
-func (g *guest) confirm(ctx context.Context, grant *call) error {
-	if err := g.keys.awaitConfirmed(ctx, g.key); err != nil {
-		return err
+// confirm returns nil once the witnesses have said that the key may still end this grant with a write. If they are silent, or the
+// grant is about to run out, it goes by their last word: only a commit that the session has in time outlasts an outage,
+// and its job may have acted elsewhere. It takes no context, since a caller must not cut that wait short.
+func (g *guest) confirm(grant *call) error {
+	const lookEvery, lastMoment = 20 * time.Millisecond, 200 * time.Millisecond
+	for began := clock(); ; time.Sleep(lookEvery) {
+		outage := min(clock()-began, g.standing.silence()) >= askEvery
+		if ends := outage || g.key.confirmedAt(shell.Now()) || grant.grant.Remaining() < lastMoment; ends || g.keys.denied(g.key) != nil {
+			return cmp.Or(g.keys.denied(g.key), g.check(grant))
+		}
 	}
-	return g.check(grant)
 }
 
 func (g *guest) weigh(by int64) {

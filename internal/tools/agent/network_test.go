@@ -16,6 +16,7 @@ import (
 
 	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/base/sig"
+	"github.com/lockledger/lockledger/internal/core/access"
 	"github.com/lockledger/lockledger/internal/host/agentlink"
 	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/lab/lengthy"
@@ -299,4 +300,25 @@ func TestAGrantsPromiseCountsFromWhenItsCallHasLeftTheWorker(t *testing.T) {
 	if lasts := second.Remaining() + time.Since(<-freed); lasts < lease-wait/2 {
 		t.Errorf("it lasts for %v from when it could be sent", lasts)
 	}
+}
+
+// It is not parallel, since it changes a time.
+func TestCallsOutlastAnOutageInWhichNoKeyIsConfirmed(t *testing.T) {
+	lengthy.Test(t)
+	agent.SetBlindAfter(t, 6*time.Second)
+	c := startCluster(t)
+	s := startServing(t, c, 1000).worker()
+	job := stream.Options{IDs: []stream.ID{{Name: "job"}}, HoldMs: 60_000}
+	g := s.hold(with(exclusive(), job))
+	c.Witnesses[0].Pause()
+	c.Witnesses[1].Pause()
+	time.Sleep(access.AnswerLasts)
+	marked := s.begin(with(ending(stream.MarkDone, g), stream.Options{TimeoutMs: 100}))
+	paid := s.begin(checked(with(apply(put("paid", "1")), stream.Options{TimeoutMs: 50_000, Flags: stream.OneTry})))
+	s.expect(lockledger.ErrUnavailable, checked(with(get("no deadline"), stream.Options{Flags: stream.OneTry})))
+	expectError(t, lockledger.ErrUnknownOutcome, <-marked)
+	c.Witnesses[0].Resume()
+	c.Witnesses[1].Resume()
+	expectError(t, nil, <-paid)
+	s.expect(lockledger.ErrAlreadyCommitted, with(exclusive(), job))
 }

@@ -53,7 +53,9 @@ type standing struct {
 
 func (s *standing) silence() time.Duration { return clock() - time.Duration(s.heard.Load()) }
 
-func (s *standing) blind() bool { return s.silence() > s.patience }
+func (s *standing) blindAt(now time.Duration) bool {
+	return now-time.Duration(s.heard.Load()) > s.patience
+}
 
 // follow asks the witnesses of a shard, whoever they are, until ctx ends.
 func (s *standing) follow(ctx context.Context, shard int) {
@@ -88,7 +90,6 @@ func (s *standing) askMembers(ctx context.Context, member *cluster.Member, shard
 			return
 		case <-tick:
 		}
-		s.lines.wake()                                        // the agent may have turned blind
 		if clock()-time.Duration(heard.Load()) > 2*askEvery { // an idle session does not learn of new members
 			ask.CatchUpIn(ctx, s.keys.member, uint16(shard))
 		}

@@ -137,7 +137,8 @@ func (t *table) sweep() {
 			c.lose(now)
 			silent = silent || t.guest.silentFor(c.length/2) // a holder that lives renews every third
 		case c.state == inLine:
-			c.giveUpPlace(context.DeadlineExceeded)
+			c.placeIsDue(now)
+			isDue(c) // it may be due again
 		default:
 			c.detach()
 		}
