@@ -44,15 +44,23 @@ const (
 
 func (c *Client) callOff(ctx context.Context, id Lock) error {
 	unproved := echoed.With(ctx, nil) // an agent's proof is only of the job's own id
-	found, err := c.barRuns(unproved, id)
-	if err != nil {
-		return err
-	}
-	memo := wire.CallOff
-	if found != noRun && c.agents == nil { // an agent chooses the memo itself
+	found, memo := runsUnread, wire.CallOff
+	switch err := c.askAsAnyJob(unproved, wire.Try, id); {
+	case endingOf(err) != nil:
+		// The mark is left alone, so that the answer needs no other shard. With this memo it comes at once, even in a freeze.
+	case echoed.Of(ctx) != nil && (errors.Is(err, ErrFull) || errors.Is(err, ErrFrozen) || errors.Is(err, ErrTooEarly)):
+		// A worker needs a proof, so the call-off itself must be refused. If it gets through after all, no mark is barred.
 		memo = wire.Unclear
+	case err != nil && !errors.Is(err, ErrBusy):
+		return err
+	case c.agents == nil: // or else the agent does this
+		if found, err = runsBy(c.saveID(unproved, firstMark(id), wire.CallOff)); err != nil {
+			return err
+		} else if found != noRun {
+			memo = wire.Unclear
+		}
 	}
-	err = c.stopID(ctx, id, memo)
+	err := c.stopID(ctx, id, memo)
 	stopped := err == nil || errors.Is(err, ErrCalledOff) || errors.Is(err, ErrCondition)
 	if !stopped && !errors.Is(err, ErrTooOld) {
 		return err
@@ -72,30 +80,15 @@ func (c *Client) callOff(ctx context.Context, id Lock) error {
 	return nil
 }
 
-// barRuns calls off the first mark of a job that is unused or under way. It leaves alone that of a job which has ended,
-// so that its answer needs no other shard. An agent does the same for its worker, and has no proof if a shard refuses
-// that. So the worker tries the id too, and hears of a freeze or a full shard before it has sent a write.
-func (c *Client) barRuns(ctx context.Context, id Lock) (runs, error) {
-	switch err := c.askAsAnyJob(ctx, wire.Try, id); {
-	case endingOf(err) != nil:
-		return runsUnread, nil
-	case err != nil && !errors.Is(err, ErrBusy):
-		return runsUnread, err
-	case c.agents != nil:
-		return runsUnread, nil
-	}
-	return runsBy(c.saveID(ctx, firstMark(id), wire.CallOff))
-}
-
 // readRuns asks about the first mark of a job that can no longer start. If never is set, the caller
 // is to hear that it never ran. Without a date that takes a call-off of an unused mark, since only a call-off is told that an id may be forgotten.
 func (c *Client) readRuns(ctx context.Context, id Lock, never bool) (runs, error) {
 	ask := func(ctx context.Context) error {
 		err := c.askAsAnyJob(ctx, wire.Acquire, firstMark(id))
-		switch unused := err == nil || errors.Is(err, ErrFull); { // only a new id needs room
-		case unused && never && id.issued == 0:
-			return c.saveID(ctx, firstMark(id), wire.CallOff)
-		case unused:
+		if (err == nil || errors.Is(err, ErrFull)) && never && id.issued == 0 {
+			err = c.saveID(ctx, firstMark(id), wire.CallOff)
+		}
+		if errors.Is(err, ErrFull) { // only a new id needs room
 			return nil
 		}
 		return err

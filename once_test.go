@@ -189,6 +189,13 @@ func TestACallOffOfAFinishedJobLeavesItsMarksAlone(t *testing.T) {
 	b.check(b.hold(lockledger.Once(runmarks.Name("paid", 1))).Release(b.ctx))
 }
 
+func TestAnAgentProvesARefusalToAWorkerThatHasNotTriedTheID(t *testing.T) {
+	t.Parallel()
+	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Agents: new(1)})
+	early := lockledger.Once("early").Issued(time.Now().Add(time.Hour))
+	attempt{bank: b}.is("the call-off", b.through(b.cluster.AgentAddresses()).CallOffAsEarlierReleases(b.ctx, early), lockledger.ErrTooEarly)
+}
+
 func TestAnObservedCallMayHaveAUsedAndAnUnusedID(t *testing.T) {
 	t.Parallel()
 	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1})

@@ -44,9 +44,9 @@ func TestAFreezeWaitsForTheLastHolderAndCanBeThawed(t *testing.T) {
 // The id's shard answers that the job is done, and the other shard that it is frozen. Either answer can come first.
 func TestARepeatAcrossShardsIsToldThatItIsDoneDuringAFreeze(t *testing.T) {
 	lengthy.Test(t)
-	r := newRunbook(t, "--shards", "2", "--coordinators", "1")
+	r := newRunbook(t, "--shards", "2", "--coordinators", "1", "--agents", "1")
 	a, b := onShard(t, r.cluster, "a", 0), onShard(t, r.cluster, "b", 1)
-	client := open(r.ctx, t, r.profile())
+	client, behindAgent := open(r.ctx, t, r.profile()), open(r.ctx, t, r.profile(), r.agents())
 	apply := func(id int) error {
 		return errorOf(client.Apply(r.ctx, lockledger.Once(fmt.Sprint("job", id)), lockledger.Add(a, 1), lockledger.Add(b, 1)))
 	}
@@ -58,6 +58,9 @@ func TestARepeatAcrossShardsIsToldThatItIsDoneDuringAFreeze(t *testing.T) {
 	r.run("freeze --profile @operator @freeze.json")
 	for id := range jobs {
 		wantError(t, apply(id), lockledger.ErrAlreadyCommitted)
+		for _, c := range []*lockledger.Client{client, behindAgent} {
+			wantError(t, c.CallOff(r.ctx, lockledger.Once(fmt.Sprint("job", id))), lockledger.ErrAlreadyCommitted)
+		}
 		r.run(fmt.Sprintf("add --profile @worker --timeout 1h --once job%d %s 1 %s 1", id, a, b))
 	}
 	wantError(t, apply(jobs), lockledger.ErrFrozen)

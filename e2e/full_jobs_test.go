@@ -16,7 +16,7 @@ import (
 func TestNoJobActsTwiceBecauseItsShardHasFilled(t *testing.T) {
 	lengthy.Test(t)
 	ctx := begin(t)
-	cl, err := upWith([]string{"GOMEMLIMIT=80MiB"}, t.TempDir(), "--witnesses", "3", "--coordinators", "1", "--shards", "2")
+	cl, err := upWith([]string{"GOMEMLIMIT=80MiB"}, t.TempDir(), "--witnesses", "3", "--coordinators", "1", "--shards", "2", "--agents", "1")
 	must(t, err)
 	defer cl.stop()
 	file, err := profiles.Load(filepath.Join(cl.dir, "cluster.json"))
@@ -44,6 +44,9 @@ func TestNoJobActsTwiceBecauseItsShardHasFilled(t *testing.T) {
 		l.held = acquire(ctx, t, c, lockledger.Once(l.id), lockledger.Exclusive(l.record))
 		letters = append(letters, l)
 	}
+	refused := lockledger.Once("refused")
+	wantError(t, errorOf(c.Apply(ctx, refused, lockledger.Add("empty", -1).AtLeast(0))), lockledger.ErrCondition)
+	behindAgent := open(ctx, t, cl.profile(), lockledger.WithAgents(profiles.SplitGateways(read(t, filepath.Join(cl.dir, "agents")))...))
 
 	large, written := strings.Repeat("x", lockledger.MaxValue), 0
 	for ; err == nil && written < 400; written++ {
@@ -51,6 +54,8 @@ func TestNoJobActsTwiceBecauseItsShardHasFilled(t *testing.T) {
 	}
 	wantError(t, err, lockledger.ErrFull)
 	eventually(ctx, t, "both shards to be full", func() bool { return put(ctx, c, in(0, ""), large) != nil && put(ctx, c, in(1, ""), large) != nil })
+	must(t, c.CallOff(ctx, refused))
+	must(t, behindAgent.CallOff(ctx, refused))
 	for _, l := range letters {
 		if l.long {
 			l.held.Set(l.record, bytes.Repeat([]byte("x"), wire.FreeGrowth+1))

@@ -21,7 +21,7 @@ An id that was stopped earlier, as by 0.6.0, has its first mark read afterwards.
 | "Started" as a state of the id | It needs new rules, a second write to an id and new checks in four languages. The marks of 0.6.0 could not be converted, since only their digests are kept. |
 | Hold the id, read the marks, and commit the memo | Only an `Apply` is told that an undated id may be forgotten, and only its proof is accepted for a call-off. |
 | Steps 2 and 3 alone | The first trial. The call-off of a finished job then spent an id, and needed a second shard that was neither down nor frozen. Step 1 ends both. |
-| An agent proves a refusal in step 1 by sending the call-off anyway, with the unclear memo | A thaw between the two would have left a job that never ran unclear for good. So the worker tries the id itself, before it sends a write. |
+| An agent proves a refusal in step 1 by sending the call-off anyway, with the unclear memo | Built, taken out, and put back. A thaw between the two leaves a job that never ran unclear for good, so the worker now tries the id itself first. But a worker of 0.6.0 does not, and [heard "unknown"](bugs/old-workers-call-off-is-unknown-behind-new-agent.md) for every refusal. |
 | Ask whether the mark's name was used by a run or by a namesake | 0.6.0 did. An agent could prove a false "reused" and so hide a run. Any use now counts as a start. |
 
 ## Cost
