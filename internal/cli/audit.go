@@ -201,7 +201,7 @@ func (c *auditCommand) live(ctx context.Context, a *audit.Audit, member *cluster
 }
 
 func auditArchive(ctx context.Context, a *audit.Audit, dir string, file *cluster.File, member *cluster.Member, from time.Time) error {
-	opened, err := archive.Open(dir, file)
+	opened, err := archive.OpenWhole(ctx, dir, file)
 	if err != nil {
 		return err
 	}

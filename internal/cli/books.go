@@ -14,9 +14,9 @@ import (
 	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/protocol/books"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
 	"github.com/lockledger/lockledger/internal/tools/archive"
 	"github.com/lockledger/lockledger/internal/tools/book"
-	"github.com/lockledger/lockledger/internal/tools/follow"
 )
 
 // This file has what statement and job share.
@@ -61,16 +61,19 @@ func (f BookFlags) past(ctx context.Context) (_ past, online bool, err error) {
 	if err != nil {
 		return nil, false, err
 	}
-	kept, err := archive.Open(f.Archive, file)
-	if err == nil && member != nil { // it can do without the witnesses, since the answer says how far it reaches
-		witnesses := follow.Connect(member, 0)
-		defer witnesses.Close()
-		if _, _, err := witnesses.Horizon(ctx); err != nil {
-			fmt.Fprintln(os.Stderr, "lockledger: the answer rests on the archive alone:", err)
-			member = nil
+	kept, err := archive.OpenWhole(ctx, f.Archive, file)
+	if err != nil {
+		return nil, false, err
+	}
+	r := &book.Reader{Archive: kept, Member: member}
+	if member != nil {
+		if failures := r.Probe(ctx); r.Member == nil {
+			fmt.Fprintln(os.Stderr, "lockledger: the answer rests on the archive alone:", failures[0])
+		} else if len(failures) > 0 {
+			fmt.Fprintln(os.Stderr, "lockledger: for some shards the answer has only the archive's log:", errors.Join(failures...))
 		}
 	}
-	return localPast{&book.Reader{Archive: kept, Member: member}}, member != nil, err
+	return localPast{r}, r.Member != nil, nil
 }
 
 // localPast shows its progress.
@@ -80,7 +83,7 @@ func (p localPast) File() *cluster.File { return p.Archive.File() }
 
 func (p localPast) Statement(ctx context.Context, q books.Question, each func(*books.Line) error) (*books.Reach, error) {
 	defer showBar("replaying the log", p.Progress)()
-	p.CatchUp(ctx, q.Period)
+	p.CatchUp(ctx, q.Name, q.Period)
 	reach, err := p.Reader.Statement(ctx, q, each)
 	if err == nil {
 		p.Forget()
@@ -90,7 +93,7 @@ func (p localPast) Statement(ctx context.Context, q books.Question, each func(*b
 
 func (p localPast) Jobs(ctx context.Context, id string, proved bool) ([]books.Job, *books.Reach, error) {
 	defer showBar("replaying the log", p.Progress)()
-	p.CatchUp(ctx, books.Period{})
+	p.CatchUp(ctx, wire.OncePrefix+id, books.Period{})
 	jobs, reach, err := p.Reader.Jobs(ctx, id, proved)
 	if err == nil {
 		p.Forget()

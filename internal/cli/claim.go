@@ -128,7 +128,7 @@ func (c *claimCommand) load(ctx context.Context) (file *cluster.File, signer *cl
 }
 
 func (c *claimCommand) count(ctx context.Context, file *cluster.File, member *cluster.Member) (*claim.Claim, error) {
-	kept, err := archive.Open(c.Archive, file)
+	kept, err := archive.OpenWhole(ctx, c.Archive, file)
 	if err != nil {
 		return nil, err
 	}

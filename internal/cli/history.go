@@ -85,7 +85,7 @@ func (c *historyCommand) query(ctx context.Context, file *cluster.File, member *
 		}
 	}
 	if c.Archive != "" {
-		kept, err := archive.Open(c.Archive, q.File)
+		kept, err := archive.OpenWhole(ctx, c.Archive, q.File)
 		if err != nil {
 			return q, err
 		}

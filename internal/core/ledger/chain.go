@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -44,6 +46,18 @@ func (l *Ledger) Settled() wire.Position { return l.chain[0] }
 
 // Fixed is the index at which Undo stops. That batch is certified.
 func (l *Ledger) Fixed() uint64 { return l.Tip().Index - uint64(len(l.journals)) }
+
+// UnchangedSince returns a batch after which none has made an entry of a record or an id. It is never before Fixed.
+func (l *Ledger) UnchangedSince(name []byte) uint64 {
+	l.assertIdle()
+	r := l.table.find(name, l.hash(name)) // which keeps all that an undo may need
+	for i := len(l.journals) - 1; r != nil && i >= 0; i-- {
+		if slices.ContainsFunc(l.journals[i].undos, func(u stepUndo) bool { return u.slot == r.slot }) {
+			return l.Fixed() + uint64(i) + 1
+		}
+	}
+	return l.Fixed()
+}
 
 // At returns the batch at an index from Settled to Tip.
 func (l *Ledger) At(index uint64) (wire.Position, bool) {

@@ -79,6 +79,9 @@ func (w *Witness) answer(to core.Peer, q *wire.Query) {
 		if store, ok := w.Store.(interface{ LastUsage() *Disk }); ok { // measuring may block
 			s.Disk = store.LastUsage()
 		}
+		if len(q.Argument) > 0 && to.Rights.ReadsAll() && !w.Loading() && !w.Ledger.Busy() {
+			s.UnchangedSince = new(w.Ledger.UnchangedSince(q.Argument))
+		}
 		w.env.Send(to, listing.Response(s))
 	case q.Topic == "coordinators":
 		names := map[string]string{} // by key

@@ -68,6 +68,8 @@ type Status struct {
 	// Awake is how long it has run since its start.
 	Awake time.Duration `json:"awake_ns,omitempty"`
 	Disk  *Disk         `json:"disk,omitempty"` // only in the answer to a query
+	// UnchangedSince is [ledger.Ledger.UnchangedSince] for the name in a query. A witness that cannot tell leaves it out.
+	UnchangedSince *uint64 `json:"unchanged_since,omitempty"`
 }
 
 // Hangs reports whether its disk keeps it from countersigning. It then still

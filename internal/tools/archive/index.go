@@ -89,7 +89,7 @@ func (a *Archive) list(shard uint16, kind string) (batches []uint64, _ error) {
 
 // Since returns a view of the archive that leaves out as much as it can of what is before a time.
 func (a *Archive) Since(t time.Time) *Archive {
-	return &Archive{dir: a.dir, file: a.file, early: func(shard uint16, r run, s span) bool {
+	return &Archive{dir: a.dir, file: a.file, unlisted: a.unlisted, early: func(shard uint16, r run, s span) bool {
 		if s.Time.IsZero() || !s.Time.Before(t) {
 			return false
 		}
@@ -103,7 +103,7 @@ func (a *Archive) Since(t time.Time) *Archive {
 
 // After is Since for a batch, and is of use for one shard.
 func (a *Archive) After(batch uint64) *Archive {
-	return &Archive{dir: a.dir, file: a.file, early: func(_ uint16, _ run, s span) bool { return s.Base <= batch }}
+	return &Archive{dir: a.dir, file: a.file, unlisted: a.unlisted, early: func(_ uint16, _ run, s span) bool { return s.Base <= batch }}
 }
 
 // view returns the runs that are to be read.

@@ -124,5 +124,8 @@ func (a *Archive) Job(id []byte) (places []Batches, _ error) {
 			places = append(places, Batches{first, min(logs[next]-1, runs[len(runs)-1].Last)})
 		}
 	}
+	if more, found := a.unlisted[shard]; found { // a copy that was cut off may lack their tables too
+		places = append(places, Batches{more.Base + 1, more.Last})
+	}
 	return places, nil
 }

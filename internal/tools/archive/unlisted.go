@@ -5,11 +5,21 @@ import (
 	"math"
 	"slices"
 
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/tools/pack"
 )
 
 // This file finds the log that lies past the index. The index is saved last, so a crash leaves such files, and so does a copy that
 // was cut off. Their certificates prove them as they do any other log.
+
+// OpenWhole is Open with the log that the index does not list, unless a keeper runs and so is about to list it.
+func OpenWhole(ctx context.Context, dir string, file *cluster.File) (*Archive, error) {
+	a, err := Open(dir, file)
+	if err != nil || a.Kept() {
+		return a, err
+	}
+	return a.WithUnlisted(ctx)
+}
 
 // WithUnlisted returns a view in which each shard's last run goes on to the end of its newest log file.
 // A reader fails where a file before that is missing or damaged, as it does in a run that is listed.

@@ -45,11 +45,11 @@ func (w *witnesses) close() {
 	}
 }
 
-func (w *witnesses) horizon(ctx context.Context, shard uint16) (batch uint64, sure bool) {
+func (w *witnesses) horizon(ctx context.Context, shard uint16, name string) (batch uint64, sure bool) {
 	links := &w.shards[shard]
 	links.Lock()
 	defer links.Unlock()
-	batch, sure, _ = links.Horizon(ctx)
+	batch, sure, _ = links.HorizonOf(ctx, nameIn(w.member.File, shard, name))
 	return batch, sure
 }
 

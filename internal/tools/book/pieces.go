@@ -41,6 +41,7 @@ type Reader struct {
 	// OnlyBook replays nothing.
 	OnlyBook bool
 
+	unheard map[uint16]bool // see Probe
 	// only, if set, is the one record whose writes the question needs, beside ids.
 	only string
 	// CatchUp sets these. Asked is the time of the question, if only a running archive tells of the present.
@@ -103,7 +104,7 @@ func (r *Reader) pieces(shard uint16) (all []piece, _ error) {
 	if enough, known := r.enough[shard]; known && len(volumes) > 0 && volumes[len(volumes)-1].Last >= enough {
 		return slices.DeleteFunc(all, func(p piece) bool { return p.First > volumes[len(volumes)-1].Last }), nil
 	}
-	if r.Member == nil {
+	if !r.hears(shard) {
 		return all, nil
 	}
 	live := piece{shard: shard, Batches: archive.Batches{First: 1}}

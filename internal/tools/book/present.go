@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/protocol/books"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 	"github.com/lockledger/lockledger/internal/tools/follow"
 )
@@ -41,15 +42,48 @@ func horizonOf(ctx context.Context, shards int, last func(context.Context) (uint
 	return h, sure
 }
 
+// nameIn is what a shard's horizon must cover: the question's name in its own shard, and elsewhere all, since any commit may decide a pin.
+func nameIn(file *cluster.File, shard uint16, name string) string {
+	if file.ShardOf([]byte(name)) != shard {
+		return ""
+	}
+	return name
+}
+
 // hasPresent reports whether a shard's log up to a batch has all that was acknowledged before the question.
 func (r *Reader) hasPresent(shard uint16, batch uint64) bool {
 	h, known := r.horizons[shard]
 	return known && batch >= h.asked
 }
 
-// CatchUp prepares for a question about a period. If that may reach the present, it asks the witnesses where
+// Probe leaves out the witnesses of each shard of which none answers, and returns why. If that is all shards, it drops the Member.
+// An answer can do without them, since it says how far it reaches.
+func (r *Reader) Probe(ctx context.Context) (failures []error) {
+	r.unheard = map[uint16]bool{}
+	var all sync.WaitGroup
+	for shard := range uint16(len(r.Member.File.Shards)) {
+		all.Go(func() {
+			witnesses := follow.Connect(r.Member, shard)
+			defer witnesses.Close()
+			if _, _, err := witnesses.Horizon(ctx); err != nil {
+				r.mu.Lock()
+				defer r.mu.Unlock()
+				r.unheard[shard], failures = true, append(failures, err)
+			}
+		})
+	}
+	if all.Wait(); len(failures) == len(r.Member.File.Shards) {
+		r.Member = nil
+	}
+	return failures
+}
+
+// hears reports whether a shard's log goes on into its witnesses'.
+func (r *Reader) hears(shard uint16) bool { return r.Member != nil && !r.unheard[shard] }
+
+// CatchUp prepares for a question about a name in a period. If that may reach the present, it asks the witnesses where
 // the log ends, or without them waits for a running archive. Then it waits for the book, which is quicker than a replay.
-func (r *Reader) CatchUp(ctx context.Context, p books.Period) {
+func (r *Reader) CatchUp(ctx context.Context, name string, p books.Period) {
 	now := time.Now()
 	if over := now.Add(-lateLegsWithin); p.EndsBy(over.UnixNano()) {
 		r.Archive.Await(ctx, time.Unix(0, p.To).Add(lateLegsWithin))
@@ -57,7 +91,7 @@ func (r *Reader) CatchUp(ctx context.Context, p books.Period) {
 	}
 	r.enough = map[uint16]uint64{}
 	if r.Member != nil {
-		r.askWitnesses(ctx)
+		r.askWitnesses(ctx, name)
 	} else if r.Archive.Kept() {
 		r.asked = now.UnixNano()
 		time.Sleep(2 * legsWithin) // the second is for a batch whose time is a range
@@ -77,16 +111,19 @@ func (r *Reader) CatchUp(ctx context.Context, p books.Period) {
 	}
 }
 
-func (r *Reader) askWitnesses(ctx context.Context) {
+func (r *Reader) askWitnesses(ctx context.Context, name string) {
 	r.horizons = map[uint16]horizon{}
 	shards := len(r.Member.File.Shards)
 	var all sync.WaitGroup
 	for shard := range uint16(shards) {
+		if !r.hears(shard) {
+			continue
+		}
 		all.Go(func() {
 			witnesses := follow.Connect(r.Member, shard)
 			defer witnesses.Close()
 			h, sure := horizonOf(ctx, shards, func(ctx context.Context) (uint64, bool) {
-				batch, sure, _ := witnesses.Horizon(ctx)
+				batch, sure, _ := witnesses.HorizonOf(ctx, nameIn(r.Member.File, shard, name))
 				return batch, sure
 			})
 			r.mu.Lock()
@@ -123,7 +160,7 @@ type caughtShard struct {
 }
 
 // catchUp goes by no clock. Its caller must stop it.
-func (s *Server) catchUp(ctx context.Context) *catching {
+func (s *Server) catchUp(ctx context.Context, name string) *catching {
 	ctx, cancel := context.WithTimeout(ctx, catchUpWithin)
 	var all sync.WaitGroup
 	c := &catching{make([]caughtShard, len(s.shards)), func() { cancel(); all.Wait() }}
@@ -132,7 +169,7 @@ func (s *Server) catchUp(ctx context.Context) *catching {
 		caught.done = make(chan struct{})
 		all.Go(func() {
 			defer close(caught.done)
-			caught.horizon, caught.sure = horizonOf(ctx, len(s.shards), func(ctx context.Context) (uint64, bool) { return s.witnesses.horizon(ctx, k.shard) })
+			caught.horizon, caught.sure = horizonOf(ctx, len(s.shards), func(ctx context.Context) (uint64, bool) { return s.witnesses.horizon(ctx, k.shard, name) })
 			if caught.sure {
 				k.await(ctx, caught.written)
 			}

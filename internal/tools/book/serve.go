@@ -170,7 +170,7 @@ func (s *Server) reader(horizons map[uint16]horizon) (*Reader, error) {
 func (s *Server) answerStatement(ctx context.Context, q books.Question, grant *permit, out *replier) (*books.Reach, error) {
 	var horizons map[uint16]horizon
 	if q.To == 0 || !s.isPast(time.Unix(0, q.To).Add(time.Second)) {
-		present := s.catchUp(ctx)
+		present := s.catchUp(ctx, q.Name)
 		horizons = present.horizons(everyShard)
 		present.stop()
 	}
@@ -204,7 +204,7 @@ func (s *Server) answerJob(ctx context.Context, id string, proved bool, grant *p
 // jobs waits for the other shards only if the answer needs them, so that one which is down delays no other's jobs.
 // It gives no job from a book that is behind, since askers take one without Current from keepers of 0.6.0.
 func (s *Server) jobs(ctx context.Context, id string, proved bool) (jobs []books.Job, reach *books.Reach, _ error) {
-	present, own := s.catchUp(ctx), s.Member.File.ShardOf([]byte(wire.OncePrefix+id))
+	present, own := s.catchUp(ctx, wire.OncePrefix+id), s.Member.File.ShardOf([]byte(wire.OncePrefix+id))
 	defer present.stop()
 	var lacks books.Shortfall
 	for _, awaited := range []func(uint16) bool{func(shard uint16) bool { return shard == own }, everyShard} {

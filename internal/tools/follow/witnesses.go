@@ -147,18 +147,25 @@ type holding struct {
 	doubtful                bool // its disk may be old
 }
 
-func (w *Witnesses) survey(ctx context.Context) ([]holding, error) {
+func (w *Witnesses) survey(ctx context.Context) ([]holding, error) { return w.surveyFor(ctx, "") }
+
+// surveyFor leaves out of each holding the newest batches, if its witness says that they have nothing for a name.
+func (w *Witnesses) surveyFor(ctx context.Context, name string) ([]holding, error) {
 	return poll(ctx, w, func(h holding) bool { return !h.doubtful }, func(ctx context.Context, n int) (holding, error) {
-		response, err := askNth[*wire.Response](ctx, w, n, &wire.Query{Topic: "status"})
+		response, err := askNth[*wire.Response](ctx, w, n, &wire.Query{Topic: "status", Argument: []byte(name)})
 		if err != nil {
 			return holding{}, err
 		}
 		var status struct {
-			Batch    uint64
-			Standing string
+			Batch          uint64
+			Standing       string
+			UnchangedSince *uint64 `json:"unchanged_since"`
 		}
 		if err := json.Unmarshal(response.JSON, &status); err != nil {
 			return holding{}, err
+		}
+		if status.UnchangedSince != nil {
+			status.Batch = min(status.Batch, *status.UnchangedSince)
 		}
 		bounds, err := askNth[*wire.Fetched](ctx, w, n, &wire.Fetch{})
 		if err != nil {
@@ -171,9 +178,15 @@ func (w *Witnesses) survey(ctx context.Context) ([]holding, error) {
 // Horizon returns the highest batch that a witness has. If a majority in good
 // standing has answered, it is sure: no acknowledged write lies beyond it.
 func (w *Witnesses) Horizon(ctx context.Context) (index uint64, sure bool, err error) {
-	holdings, err := w.survey(ctx)
+	return w.HorizonOf(ctx, "")
+}
+
+// HorizonOf is Horizon for the writes and pins of one record or id, or of all if the name is empty.
+// While no coordinator leads, the last batches stay unsettled, so a reader can get to this one and not to Horizon.
+func (w *Witnesses) HorizonOf(ctx context.Context, name string) (index uint64, sure bool, err error) {
+	holdings, err := w.surveyFor(ctx, name)
 	for w.CatchUp(ctx) { // a set that has handed over cannot say where the log ends
-		holdings, err = w.survey(ctx)
+		holdings, err = w.surveyFor(ctx, name)
 	}
 	good := 0
 	for _, h := range holdings {
