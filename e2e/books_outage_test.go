@@ -29,7 +29,7 @@ func TestTheBookAnswersWhileNoCoordinatorLeads(t *testing.T) {
 func (r *runbook) saveJob(name, id string) {
 	keeper := r.start("archive --profile @reader --dir @kept --book", "kept.log")
 	r.run(fmt.Sprintf("add --profile @worker %s 1 --once %s", name, id))
-	eventually(r.t, "the archive has the job", func() bool {
+	eventually(r.ctx, r.t, "the archive has the job", func() bool {
 		_, _, status := command(r.ctx, r.t, r.words("job --cluster @cluster.json --archive @kept "+id)...)
 		return status == 0
 	})
@@ -40,9 +40,8 @@ func (r *runbook) saveJob(name, id string) {
 func TestAStatementAsksTheWitnessesOfEachShardThatIsUp(t *testing.T) {
 	lengthy.Test(t)
 	r := newRunbook(t, "--coordinators", "1", "--shards", "2")
-	member, err := profiles.Load(r.path("worker"))
+	file, err := profiles.Load(r.path("cluster.json"))
 	must(t, err)
-	file := member.File
 	inShard := func(prefix string, shard uint16) string {
 		for n := 0; ; n++ {
 			if name := fmt.Sprint("n", n); file.ShardOf([]byte(prefix+name)) == shard {
