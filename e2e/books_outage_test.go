@@ -3,6 +3,8 @@ package e2e
 import (
 	"fmt"
 	"os"
+	"os/exec"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -37,9 +39,44 @@ func (r *runbook) saveJob(name, id string) {
 	must(r.t, keeper.Wait())
 }
 
+// shardsApart starts two shards that share no witness.
+func shardsApart(t *testing.T) (*runbook, map[string]*exec.Cmd) {
+	host := newRunbook(t, "--coordinators", "1") // for an address that no other test uses
+	r := &runbook{&cluster{dir: host.path("apart")}, host.ctx, t}
+	t.Cleanup(r.stop)
+	must(t, os.Mkdir(r.dir, 0o700))
+	r.keygen("owner")
+	own, err := profiles.Load(host.path("cluster.json"))
+	must(t, err)
+	address, _, _ := strings.Cut(own.Coordinators[0].Address, ":")
+	roles, line := map[string]string{"c": "coordinator"}, fmt.Sprintf(" --coordinator c,%s:9000,%s", address, r.keygen("c"))
+	for n := range 6 {
+		name := fmt.Sprint("w", n)
+		roles[name], line = "witness", line+fmt.Sprintf(" --witness %s,%s:%d,%s,site%d", name, address, 9001+n, r.keygen(name), n%3)
+	}
+	r.run("init --owner @owner --out @public --shards 2" + line)
+	must(t, os.Link(r.path("owner/cluster.json"), r.path("cluster.json")))
+	nodes := map[string]*exec.Cmd{}
+	for name, role := range roles {
+		if must(t, os.CopyFS(r.path(name), os.DirFS(r.path("public/"+name)))); role == "witness" {
+			r.run("init --dir @" + name)
+		}
+		nodes[name] = r.start(role+" --dir @"+name, name+"/log")
+	}
+	for _, role := range []string{"worker", "reader"} {
+		r.run(fmt.Sprintf("enrol --owner @owner --role %s --out @signed-%[1]s --key %s", role, r.keygen(role)))
+		must(t, os.CopyFS(r.path(role), os.DirFS(r.path("signed-"+role))))
+	}
+	eventually(r.ctx, t, "both shards serve", func() bool {
+		out, _, _ := command(r.ctx, t, r.words("status --json --profile @worker")...)
+		return len(regexp.MustCompile(`"good": ?3`).FindAllString(out, -1)) == 2
+	})
+	return r, nodes
+}
+
 func TestAStatementAsksTheWitnessesOfEachShardThatIsUp(t *testing.T) {
 	lengthy.Test(t)
-	r := newRunbook(t, "--coordinators", "1", "--shards", "2")
+	r, nodes := shardsApart(t)
 	file, err := profiles.Load(r.path("cluster.json"))
 	must(t, err)
 	inShard := func(prefix string, shard uint16) string {
@@ -52,7 +89,8 @@ func TestAStatementAsksTheWitnessesOfEachShardThatIsUp(t *testing.T) {
 	down, up, id := inShard("", 0), inShard("", 1), inShard(wire.OncePrefix, 0)
 	r.saveJob(down, id)
 	for _, w := range file.Shards[0].Witnesses {
-		r.kill(t, w.Name)
+		must(t, nodes[w.Name].Process.Kill())
+		_ = nodes[w.Name].Wait() // it was killed
 	}
 	r.run("put --profile @worker " + up + " unsaved")
 	r.says("statement --profile @reader --archive @kept "+up, "unsaved")
@@ -73,5 +111,5 @@ func TestAnswersHaveTheLogThatAnOldIndexDoesNotList(t *testing.T) {
 	const offline = " --cluster @cluster.json --archive @kept"
 	r.says("statement ann"+offline, "pay-2")
 	r.says("job pay-2"+offline, "ended as done")
-	r.says("history ann --json"+offline, `"version":2`)
+	r.says("history ann --json"+offline, `"version": 2`)
 }
