@@ -7,7 +7,7 @@
 **Cause.** A post is sent only once its open and its pins have been answered, and its record counted from when the post was made. So did that of any leg which is asked after another.
 
 **Fix.** `Rounds.Called` carries the call's time from leg to leg, and from one attempt at an `Apply` to the next. Records and `Overtaken` count from it.
-A wait behind a holder is nobody's cheat, so it puts that time off. It is measured from the certificate of the receipt to that of the grant, by the witnesses' clocks.
+A wait behind a holder is nobody's cheat, so it puts that time off. It is measured from the certificate of the receipt to that of the grant, by the witnesses' clocks. That first [let a late grant pass for a wait](late-grant-passes-for-a-wait.md).
 
 No rule can prevent the overtaking itself. The post may not be sent before its pins are held, and no witness can see that a reply is late.
 

@@ -32,6 +32,8 @@ type evidenceState struct {
 	receipts receipts
 
 	overtakings overtakings
+	// partsNotBefore is a witnesses' time before which neither the part that is being read nor any later one was certified.
+	partsNotBefore int64
 }
 
 // handover is what the witnesses are owed. The first is offered again and again, until f+1 have settled it.

@@ -69,10 +69,18 @@ func (r *Request) noteQueued(receipt Source) {
 	}
 }
 
-// noteWaited is given a request's last grant. It times the wait by the witnesses' clocks, so that a late reply does not pass for a holder.
-func (s *Session) noteWaited(r *Request, grant Source) {
+// dateParts is called before the last part of a delivery is read. The certificate can be from long after any earlier part,
+// or after this one if it is of a later epoch. The leader can also serve a signer late, so only the earliest counts.
+func (s *Session) dateParts(d *wire.Delivery) {
+	if d.Certificate.Epoch == d.Header.Epoch {
+		s.evidence.partsNotBefore = d.Certificate.Time()
+	}
+}
+
+// noteWaited is called at a request's last grant. It takes off only the wait that the witnesses' clocks show, so that a late reply does not pass for a holder.
+func (s *Session) noteWaited(r *Request) {
 	if n := r.Rounds; n != nil && n.queuedAt != 0 {
-		waited := max(time.Duration(grant.delivery.Certificate.Latest()-n.queuedAt), 0)
+		waited := max(time.Duration(s.evidence.partsNotBefore-n.queuedAt), 0)
 		n.Called, n.queuedAt = n.Called+min(waited, s.now-n.Called), 0
 	}
 }

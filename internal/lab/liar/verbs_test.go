@@ -1,6 +1,7 @@
 package liar_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -215,6 +216,42 @@ func TestAPostsRecordLeavesOutItsWaitBehindAHolderButNoLateGrant(t *testing.T) {
 				t.Errorf("its record says %v", lead)
 			}
 		})
+	}
+}
+
+// A waiter that hears nothing gets its grant from the witnesses, under the certificate of its next renewal.
+// All that it then knows of its wait is that this lasted until the renewal before.
+func TestAGrantThatComesWithARenewalPassesForNoWait(t *testing.T) {
+	for _, held := range []time.Duration{40 * ms, 3 * time.Second} {
+		for _, late := range []time.Duration{0, 5 * time.Second} {
+			t.Run(fmt.Sprint(held, " held and ", late, " late"), func(t *testing.T) {
+				r := newRace(t, sim.Config{})
+				holder := r.hold(r.client(0), sim.Exclusive(r.payer))
+				write := r.writer.Post(one(r.payer), one(r.fees))
+				r.Run(held)
+				var posted time.Duration
+				r.Tap(func(p *sim.Packet) {
+					if f, ok := p.Message.(*wire.Frame); ok && posted == 0 && p.From == r.writer.Node && strings.Contains(string(f.Ops), r.fees) {
+						posted = r.Now()
+					}
+				})
+				r.After(late, r.Hold(sim.From(r.Coordinators...), sim.To(r.writer.Node), func(p *sim.Packet) bool { return p.Shard == 0 }).Release)
+				holder.Release()
+				freed := r.Now()
+				for ; posted == 0; r.Run(7 * ms) {
+					r.need("the post", r.Now()-freed < 5*time.Second)
+					r.read(wire.Get)
+				}
+				passed, unknown := posted-freed, time.Duration(0)
+				if late > 0 {
+					r.need("a late grant", passed > 100*ms)
+					unknown = min(held, 1250*ms)
+				}
+				if lead, _ := r.recordedLead(write); lead < passed-15*ms || lead > passed+unknown+15*ms {
+					t.Errorf("reads passed it for %v, and its record says %v", passed, lead)
+				}
+			})
+		}
 	}
 }
 
