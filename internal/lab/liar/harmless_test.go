@@ -40,10 +40,14 @@ func TestHarmlessCheatsBreakNoPromise(t *testing.T) {
 	lengthy.Test(t)
 	t.Parallel()
 	for _, c := range liar.Cheats {
-		for seed := uint64(0); c.Harmless() && !c.Forges() && c != liar.LapsedApply && (seed == 0 || atRandom(c) && seed < 4); seed++ {
+		for seed := uint64(0); c.Harmless() && !c.Forges() && c != liar.LapsedApply && (seed == 0 || atRandom(c) && seed < 6); seed++ {
 			t.Run(fmt.Sprint(c.Name, "/", seed), func(t *testing.T) {
 				t.Parallel()
-				w := worldFor(t, c, sim.Config{Seed: seed})
+				cfg := sim.Config{Seed: seed}
+				if seed >= 4 {
+					cfg.Rules = 5 // as in every cluster during its upgrade
+				}
+				w := worldFor(t, c, cfg)
 				keys := w.Keys()
 				if c.Needs&(liar.LyingGateway|liar.Gateways) != 0 {
 					w.orders[w.gateways(2)] = liar.Orders{Cheat: c}

@@ -177,7 +177,13 @@ func (h *hoarder) Step() time.Duration {
 func TestHoardedCertificatesLapseNoOnceID(t *testing.T) {
 	lengthy.Test(t)
 	t.Parallel()
-	w, h := &world{World: sim.New(sim.Config{Coordinators: 1, CheckpointAfter: 1 << 30}), t: t}, new(hoarder)
+	t.Run("dated", func(t *testing.T) { postAgainAfterAHoard(t, wire.Rules, new(hoarder)) })
+	t.Run("undated under rules 5", func(t *testing.T) { postAgainAfterAHoard(t, 5, &hoarder{undated: true}) })
+}
+
+func postAgainAfterAHoard(t *testing.T, rules uint16, h *hoarder) {
+	t.Parallel()
+	w := &world{World: sim.New(sim.Config{Coordinators: 1, CheckpointAfter: 1 << 30, Rules: rules}), t: t}
 	w.File.Retention, w.Coordinators[0].Load = 30*time.Second, h.load
 	w.Coordinators[0].Restart()
 	w.Run(time.Second)
