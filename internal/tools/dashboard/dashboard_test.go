@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -157,6 +158,34 @@ func TestTimelineOfAnyName(t *testing.T) {
 	address, _ := serve(t, c.Profile())
 	found := address + "search?q=" + url.QueryEscape(" "+strconv.Quote(name)+"\t")
 	refute(t, await(t, found, `{{.}}\xff\n`, "version 1, with 1 holding and 0 waiting", "wrote version 1", "still holds"), "<img", balance)
+}
+
+// The grant and the write come in different replays, and one record's write is decided by the other's shard.
+func TestTimelineOfAHoldAcrossShards(t *testing.T) {
+	c := must(local.Start(t.Context(), t.TempDir(), local.Options{Witnesses: 3, Coordinators: 1, Shards: 2}))
+	t.Cleanup(c.Close)
+	client := must(lockledger.Open(t.Context(), c.Profile()))
+	defer client.Close()
+	var names [2]string
+	for n := 0; slices.Contains(names[:], ""); n++ {
+		names[c.File.ShardOf([]byte(strconv.Itoa(n)))] = strconv.Itoa(n)
+	}
+	g := must(client.Acquire(t.Context(), lockledger.Exclusive(names[0]), lockledger.Exclusive(names[1])))
+	address, _ := serve(t, c.Profile())
+	for _, name := range names {
+		await(t, address+"?record="+name, "still holds")
+		g.Set(name, []byte(balance))
+	}
+	time.Sleep(time.Second)
+	if err := g.Commit(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	for _, name := range names {
+		held := regexp.MustCompile(`"Held">([^<]*)<`).FindStringSubmatch(await(t, address+"?record="+name, "wrote version 1"))[1]
+		if !regexp.MustCompile(`^[1-9][0-9.]* s`).MatchString(held) {
+			t.Errorf("a hold of %s for over a second shows as %q", name, held)
+		}
+	}
 }
 
 func TestSearchFindsARecordThatIsNamedLikeASession(t *testing.T) {

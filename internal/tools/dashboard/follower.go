@@ -39,7 +39,7 @@ func (f *follower) advance(ctx context.Context) (*replay, error) {
 		f.ledger, f.latest = l, nil
 	}
 	tip := f.ledger.Tip()
-	h, err := history.Read(ctx, history.Query{Member: f.member, Archive: f, Name: f.name, Last: entriesKept})
+	h, err := history.Read(ctx, history.Query{Member: f.member, Archive: f, Name: f.name, Last: entriesKept, OwnTimes: true})
 	if err != nil {
 		if f.ledger.Tip() != tip { // the entries of those batches are lost
 			f.ledger = nil
@@ -63,8 +63,11 @@ func (f *follower) advance(ctx context.Context) (*replay, error) {
 	return f.latest, nil
 }
 
-// Runs makes the follower an archive that ends at its state. A history goes on from there.
-func (f *follower) Runs(_ uint16, run func(*ledger.Ledger, follow.Source) error) error {
+// Runs makes the follower an archive that ends at its state. A history goes on from there. It has nothing of other shards.
+func (f *follower) Runs(shard uint16, run func(*ledger.Ledger, follow.Source) error) error {
+	if shard != f.member.File.ShardOf([]byte(f.name)) {
+		return nil
+	}
 	return run(f.ledger, noBatches{})
 }
 

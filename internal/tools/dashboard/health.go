@@ -91,7 +91,7 @@ func verdict(status *inspect.Cluster, troubles []string) (heading, tone string) 
 		return "Not known", "warn"
 	case outageIn(status) != nil:
 		return "Not serving", "bad"
-	case !status.Serving:
+	case !status.Serving && slices.ContainsFunc(status.Shards, func(s inspect.Shard) bool { return s.Serving && s.State == cluster.Thawed }):
 		return "Partly serving", "bad"
 	case slices.ContainsFunc(status.Shards, func(s inspect.Shard) bool { return s.State == cluster.Sealed }):
 		return "Sealed", "bad"

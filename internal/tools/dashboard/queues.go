@@ -19,6 +19,7 @@ type queues struct {
 	Locked    int
 	Longest   []queue // the most waiters first
 	LongWaits []queue // the one that has waited or stood still longest first
+	MoreWaits []queue // likewise, those that LongWaits has no room for
 	Crowded   bool    // there may be waiters on records that the witnesses have left out
 }
 
@@ -92,8 +93,29 @@ func (t *waitTimer) time(locks *listing.Locks, asked, answered time.Time) *queue
 	t.drawn, t.stalls = drawn, stalls
 	all.Crowded = locks.Locked > len(locks.Records) && locks.Records[len(locks.Records)-1].Length() > 1
 	slices.SortStableFunc(all.LongWaits, func(a, b queue) int { return cmp.Compare(b.delay(), a.delay()) })
-	all.Longest, all.LongWaits = all.Longest[:min(len(all.Longest), listed)], all.LongWaits[:min(len(all.LongWaits), listed)]
+	all.Longest = all.Longest[:min(len(all.Longest), listed)]
+	all.LongWaits, all.MoreWaits = chooseWaits(all.LongWaits)
 	return all
+}
+
+// chooseWaits picks the waits that get a row, and keeps their order. The holders' sessions take turns, so that one wide job cannot fill the table.
+func chooseWaits(waits []queue) (chosen, rest []queue) {
+	turn, turns, order := make([]int, len(waits)), map[string]int{}, make([]int, len(waits))
+	for i, q := range waits {
+		if order[i] = i; len(q.Tickets) > 0 {
+			turn[i] = turns[q.Tickets[0].Session]
+			turns[q.Tickets[0].Session]++
+		}
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return turn[a] - turn[b] })
+	for i, q := range waits {
+		if slices.Contains(order[:min(len(order), listed)], i) {
+			chosen = append(chosen, q)
+		} else {
+			rest = append(rest, q)
+		}
+	}
+	return chosen, rest
 }
 
 // stallOf returns the earliest start that any listing has given for a record's present stall, if it has one.
@@ -132,7 +154,9 @@ func newRecordQueue(locks *listing.Locks) *recordQueue {
 // places is where one session stands in the queues.
 type places struct {
 	Rows             []place
-	Records, Listing int // that it has tickets on, and that Rows covers
+	Records, Listing int  // that it has tickets on, and that Rows covers
+	Several          bool // it has more than one ticket on some record
+	CutShort         bool // on some record it has more than Rows shows
 }
 
 type place struct {
@@ -143,9 +167,13 @@ type place struct {
 func placesOf(session string, locks *listing.Locks) *places {
 	p := &places{Records: locks.Locked, Listing: len(locks.Records)}
 	for _, l := range locks.Records {
-		if i := slices.IndexFunc(l.Tickets, func(t listing.Ticket) bool { return strings.HasPrefix(t.Session, session) }); i >= 0 {
-			p.Rows = append(p.Rows, place{l.Tickets[i], queue{Lock: l, Record: string(l.Name)}})
+		before := len(p.Rows)
+		for _, t := range l.Tickets {
+			if strings.HasPrefix(t.Session, session) {
+				p.Rows = append(p.Rows, place{t, queue{Lock: l, Record: string(l.Name)}})
+			}
 		}
+		p.Several, p.CutShort = p.Several || len(p.Rows) > before+1, p.CutShort || l.More
 	}
 	return p
 }

@@ -39,6 +39,8 @@ func (l lane) Outcome() string {
 		return fmt.Sprint("deleted as version ", l.End.Version)
 	case kind == lock.Written.String() || kind == lock.Applied.String():
 		return fmt.Sprint("wrote version ", l.End.Version)
+	case kind == lock.Read.String() && l.Mode == lock.Exclusive.String():
+		return "wrote nothing"
 	case barred && l.Ungranted:
 		return l.End.Why + " while waiting"
 	case barred:
@@ -181,7 +183,7 @@ func layOut(lanes []lane) (rows []row) {
 	}
 	between := func(from, to *step) (_ *extent, least, most time.Duration) {
 		bar := &extent{x(from, 0), x(to, 100) - x(from, 0)}
-		if from == nil || to == nil || to.OrEarlier {
+		if from == nil || to == nil {
 			return bar, -1, 0
 		}
 		if !from.Latest.IsZero() || !to.Latest.IsZero() {

@@ -18,6 +18,7 @@ func TestAmountsThatAddWouldRefuseAreNoted(t *testing.T) {
 		"a;-5\nb;007\nc;text":             "",
 		"a;5\nb;1250.50\nc;1.234,5\nd;x":  `add takes only whole numbers, and will refuse 2 of these amounts, such as "1250.50" on line 3`,
 		"a;(3)\nb;3-\nc;$3\nd;3 CR\ne;.5": "will refuse 5 of",
+		"a;'5\nb;1e3\nc;2e-2\nd;5.\ne;e3": "will refuse 4 of",
 		"a;9223372036854775808":           "will refuse 1 of",
 	} {
 		table, err := Read(strings.NewReader("name;value\n"+values), Options{})

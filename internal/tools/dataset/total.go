@@ -40,13 +40,21 @@ func isAmount(text string) bool {
 	return slices.ContainsFunc(notations, func(n notation) bool { return n.pattern.MatchString(text) })
 }
 
-// bareAmount takes off the signs, brackets and currency with which accountants write one.
+// What makes a spreadsheet keep a number as text, and what programs write after one.
+var (
+	asText   = regexp.MustCompile(`^[\s'’="]+|[\s'’"]+$`)
+	exponent = regexp.MustCompile(`([Ee][-+]?[0-9]{1,3}|[.,])$`)
+)
+
+// bareAmount takes off the signs, brackets and currency with which accountants write one, and any quotes and exponent.
 func bareAmount(text string) string {
 	const longest = 100 // no amount has more bytes, and searching a long value takes milliseconds
 	if len(text) > longest {
 		return text
 	}
-	text = afterDigits.ReplaceAllString(beforeDigits.ReplaceAllString(text, ""), "")
+	for _, extra := range []*regexp.Regexp{asText, beforeDigits, afterDigits, exponent} {
+		text = extra.ReplaceAllString(text, "")
+	}
 	if strings.IndexAny(text, ".,") == 0 {
 		return "0" + text
 	}

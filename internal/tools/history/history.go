@@ -119,6 +119,8 @@ type Query struct {
 	Period
 	// Cuts asks for the cut before each write, for which every shard's log is read.
 	Cuts bool
+	// OwnTimes dates every entry by its own shard's batch, which is when its lock moved on, and reads no other shard for that.
+	OwnTimes bool
 	// File and Archive are enough to work offline. Member adds the witnesses' log.
 	Member  *cluster.Member
 	File    *cluster.File
@@ -174,7 +176,9 @@ func Read(ctx context.Context, q Query) (*History, error) {
 		return nil, fmt.Errorf("the proof is from batch %d, which is outside the log that could be replayed", t.unmet[0].Header.Index)
 	}
 	t.Stalled = q.Member != nil && !t.Current && !t.ended && t.Fault == nil
-	err = dateByDecisions(ctx, scope, t.listed.undated())
+	if err = nil; !q.OwnTimes {
+		err = dateByDecisions(ctx, scope, t.listed.undated())
+	}
 	entries, total := t.listed.dated()
 	t.Entries, t.Total = newest(entries, q.Last), total
 	if err == nil && q.Cuts {
