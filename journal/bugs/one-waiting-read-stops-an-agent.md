@@ -8,7 +8,7 @@
 
 **Fix.** From rules 6, a request for up to 16 free records passes that charge. It is still refused for unread replies and for tickets, which are what bounds its memory. A key's allowance already had that exception.
 
-**Test.** `TestAPeekOrAFreeRecordIsNotRefusedForItsSessionsWaiters`. `TestOverloadEndsAlikeAfterLoadingAndAfterUndo` asked for a free record to see the charge, and now asks for a held one.
+**Test.** `TestAPeekOrAFreeRecordIsNotRefusedForItsSessionsWaiters`. `TestOverloadEndsAlikeAfterLoadingAndAfterUndo` asked for a free record to see the charge, and now asks for a held one. `TestAnAgentOverItsLimitIsNotReady` filled a session with waiting values, which its probe now passes, and so fills it with tickets.
 
 **Cost.** It needs rules 6.
 

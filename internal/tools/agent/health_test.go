@@ -1,10 +1,12 @@
 package agent_test
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"os"
 	"regexp"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -76,17 +78,21 @@ func TestAnAgentOverItsLimitIsNotReady(t *testing.T) {
 	limits.Age = 2 * patience
 	a := startAgent(t, startCluster(t).Profile(), limits)
 	g := a.lock("held", time.Minute)
-	large := &agentpb.ApplyRequest{Changes: []*agentpb.Change{{Name: "held", Action: &agentpb.Change_Bytes{Bytes: make([]byte, lockledger.MaxValue)}}}}
+	ctx, giveUp := context.WithCancel(t.Context())
 	var waiters sync.WaitGroup
-	awaitFor(t, patience, "/readyz to fail for the limit", func() bool {
-		// A few in each round: a write that waits long in its client asks for its locks without its value, and then takes up no room.
-		for range 3 {
-			waiters.Go(func() { _, _ = a.Apply(t.Context(), large) })
+	for left := 100_000 - 1; left > 0; { // a session's tickets, of which the holder has one
+		names := []string{"held"}
+		for left--; left > 0 && len(names) < lockledger.MaxRecords; left-- {
+			names = append(names, strconv.Itoa(left))
 		}
+		waiters.Go(func() { _, _ = a.Acquire(ctx, &agentpb.AcquireRequest{Exclusive: names}) })
+	}
+	awaitFor(t, patience, "/readyz to fail for the limit", func() bool {
 		expect(t, ok, a.renew(g))
 		_, body := page(unixClient(a.socket, false), "http://agent/readyz")
 		return strings.Contains(body, "too much under way")
 	})
-	expect(t, ok, a.release(g))
+	giveUp()
 	waiters.Wait()
+	expect(t, ok, a.release(g))
 }
