@@ -1,14 +1,14 @@
-# A start read all the log that is kept for others
+# A start reads all the log that is kept for others
 
-**Found by** an independent test on separate machines. With 2 GiB of log from before the checkpoint and disks of 125 MiB a second, a witness listened only after 31 to 46 s.
+**Found by** an independent test on separate machines. With 2 GiB of log from before the checkpoint and disks of 125 MiB a second, a witness listens only after 31 to 46 s. **It is open.**
 
-**Cause.** The store checked and indexed every segment before it opened.
+**Cause.** The store checks and indexes every segment before it opens.
 
-**Fix.** It reads the first record of each, which says where the log stood, and replays only from the segment that the checkpoint needs. An older one is indexed when a read first reaches it, from the newest back, since a later truncation may have ended its batches.
-Damage there now costs only that log and what is before it, and is logged. It used to cost the whole store.
+**What failed.** "Take a garbled write without a copy for torn, and read older log only on demand" read only the first record of each older segment, and indexed one when a read first reached it.
+An independent test then found [an empty history](history-is-empty-after-restarts.md) and [a false first batch](refilled-witness-claims-the-first-batch.md). A wrong answer is worse than a slow start, so that part was undone.
 
-**Test.** `TestAStartReadsOnlyTheLogThatItNeeds` counts the bytes. `TestOlderLogIsRightWheneverItIsRead` and `TestDamageToOlderLogCostsOnlyThatLog` cover the rest.
-
-**Cost.** The first reader that is far behind waits for the segments between, at most as long as the start did. Damage to older log that nobody reads goes unnoticed until that log is dropped.
+**What the next try needs.** A read that waits for the index must not pass for a witness that is down, so it needs an answer of its own, or an index that is saved with each segment. The first batch must be known exactly, also after a refill.
 
 **Dropped on paper.** Deleting the older log at a start would leave gaps in archives. Reading it in the background would take a slow disk from the log just when the witness catches up, and mostly for nobody.
+
+**Test.** `TestAStartReadsOnlyTheLogThatItNeeds` counts the bytes.

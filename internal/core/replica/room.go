@@ -32,6 +32,11 @@ func (r *Replica) measureRoom() {
 // ShortOfRoom reports whether the disk needs a checkpoint now, whatever else that delays.
 func (r *Replica) ShortOfRoom() bool { return r.room.short }
 
+// restsAfterRefusal reports whether a checkpoint that did not fit is not to be tried yet. It is once it fits again and the log is about to take that room.
+func (r *Replica) restsAfterRefusal() bool {
+	return r.env.Now() < r.retryAt && (!r.room.short || r.room.left < 0)
+}
+
 // pace shares out the room that was left when it ran short, in step with the rest of a checkpoint.
 // Batches then wait often and briefly, and not once for all of it.
 type pace struct {

@@ -176,7 +176,6 @@ type watched struct {
 	seen, reported string
 	twins          []string
 	noMarker, full bool
-	lostLog        bool
 	room           vfs.RoomWarner
 }
 
@@ -216,10 +215,6 @@ func (n *node) note(w *watched, v *view) {
 		log.Warn("running without a marker, so a restart will count as a reboot", "err", err)
 	}
 	w.noMarker = err != nil
-	if err := v.shard.store.OlderLogError(); err != nil && !w.lostLog {
-		w.lostLog = true
-		log.Error("dropped damaged log from before the checkpoint, which only others could need; check the disk", "err", err)
-	}
 	if room := v.shard.room.Load(); room != nil {
 		w.room.Note(log, *room)
 	}

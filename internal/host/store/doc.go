@@ -25,8 +25,7 @@
 //	format1         the data from before an upgrade
 //
 // A coordinator stores only checkpoints and hand-overs. Log from before the checkpoint is kept for nodes that lag: 10
-// minutes of it, at most 2 GiB, and only while the disk has 64 MiB free. A start does not read it, and damage
-// to it costs only that part of the log. Only the segments that are being written stay open.
+// minutes of it, at most 2 GiB, and only while the disk has 64 MiB free. Only the segments that are being written stay open.
 //
 // A checkpoint that does not fit is refused, and the store goes on.
 //

@@ -66,11 +66,6 @@ func (m model) read(from uint64, maxBytes int) (batches [][]byte) {
 
 // differs says how s differs from m, if it does.
 func (m model) differs(s *Store) error {
-	for s.unread > 0 && s.first() < s.firstIndexed() { // or else the bounds are not exact
-		if err := s.indexBackTo(s.first()); err != nil {
-			return err
-		}
-	}
 	first, last := s.Bounds()
 	index, _ := s.Checkpoint()
 	if vote := s.Vote(); !bytes.Equal(vote, m.vote) || (vote == nil) != (m.vote == nil) {

@@ -24,9 +24,6 @@ func (s *Store) Read(from uint64, maxBytes int) ([][]byte, error) {
 // ReadTo implements core.Store. It sees the log as it was when the call began:
 // a truncation leaves the bytes in place, so no lock is needed while reading them.
 func (s *Store) ReadTo(from, to uint64, maxBytes int) ([][]byte, error) {
-	if err := s.indexBackTo(from); err != nil {
-		return nil, err
-	}
 	spans, err := s.locate(from, to, maxBytes)
 	if err != nil {
 		return nil, err
@@ -55,7 +52,7 @@ func (s *Store) locate(from, to uint64, maxBytes int) ([]span, error) {
 	if s.failure != nil {
 		return nil, s.failure
 	}
-	if from < s.firstIndexed() {
+	if from < s.first() {
 		return nil, fmt.Errorf("batch %d: %w", from, core.ErrGone)
 	}
 	rest := s.spans[s.find(from):]

@@ -115,14 +115,14 @@ func (s *Store) dropSegment(room int64) *segment {
 	for _, old := range older {
 		retained += max(old.size, old.end)
 	}
-	hasBatches := s.unread > 0 || len(s.spans) > 0 && s.spans[0].segment == g
+	hasBatches := len(s.spans) > 0 && s.spans[0].segment == g
 	if hasBatches && retained <= min(s.opts.RetainBytes, room) && s.now()-g.written < s.opts.Retention {
 		return nil
 	}
 	for len(s.spans) > 0 && s.spans[0].segment == g {
 		s.spans = s.spans[1:]
 	}
-	s.segments, s.unread, g.dropped = s.segments[1:], max(s.unread-1, 0), true
+	s.segments, g.dropped = s.segments[1:], true
 	return g
 }
 

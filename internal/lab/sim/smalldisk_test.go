@@ -208,6 +208,29 @@ func TestWitnessesWithNoRoomForACheckpointServeAndRecoverOnLargerDisks(t *testin
 	}
 }
 
+// Another program fills the disk for a moment.
+func TestARefusedCheckpointIsTriedAgainBeforeTheLogTakesItsRoom(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	w := startOnSmallDisks(t, 128)
+	w.Run(5 * time.Second)
+	n := w.Witnesses[0]
+	n.SaveRate = 1 << 20
+	for !n.Witness(0).Saving() {
+		w.overwrite(t, 1, 1)
+	}
+	w.Run(2 * time.Second)
+	n.LimitDisk(usage(t, n) + 1<<20)
+	if !w.Until(10*time.Second, func() bool { return w.refused > 0 }) {
+		t.Fatal("cannot stage: no checkpoint is refused")
+	}
+	n.LimitDisk(w.bytes)
+	w.overwrite(t, 4, 6*w.records)
+	if err := w.Err(); err != nil {
+		t.Error(err)
+	}
+}
+
 func usage(t *testing.T, n *sim.Node) (used int64) {
 	t.Helper()
 	files, err := n.Disk(0).Mount().List()

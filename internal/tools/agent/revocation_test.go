@@ -3,6 +3,7 @@ package agent_test
 import (
 	"errors"
 	"flag"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -15,6 +16,7 @@ import (
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/host/agentlink"
 	"github.com/lockledger/lockledger/internal/host/profiles"
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/stream"
@@ -119,4 +121,31 @@ func TestARevokedOrNarrowedKeyWritesNothingThroughAnAgent(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The agent cannot tell this from an outage, in which a holder's commit must go ahead.
+func TestARevokedKeyCommitsNothingThroughAnAgentThatIsCutOff(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	a := startApart(t)
+	thief := a.enrol(cluster.Worker, nil, nil)
+	calls, order := a.dial(thief), filepath.Join(t.TempDir(), "order.json")
+	stolen := calls.hold(with(exclusive("committed"), stream.Options{HoldMs: 60_000, LeaseMs: 60_000}))
+	a.command("revoke", "--owner", a.ownerDir(), "--key", thief.Credential.Key.String(), "--out", order)
+	a.cluster.Agents[0].Pause()
+	a.command("revoke", "--profile", a.cluster.ProfileOf(cluster.Operator), order)
+	for _, w := range a.cluster.Witnesses {
+		w.Pause()
+	}
+	a.cluster.Agents[0].Resume()
+	answer := calls.begin(ending(stream.Commit, stolen, put("committed", "1")))
+	time.Sleep(4 * time.Second) // it waits one for the witnesses' word
+	for _, w := range a.cluster.Witnesses {
+		w.Resume()
+	}
+	told := <-answer
+	direct := must(lockledger.Open(t.Context(), a.cluster.Profile(), lockledger.WithAgents()))
+	defer direct.Close()
+	saved := must(direct.Get(t.Context(), "committed"))[0] != nil
+	knownbug.Shows(t, "revoked-key-commits-at-a-cut-off-agent", saved, fmt.Sprint("a key commits a grant that it had before its revocation, and is told ", told))
 }
