@@ -493,3 +493,37 @@ func TestOneWorkersLargeTransfersStopNobodyElses(t *testing.T) {
 		}
 	}
 }
+
+// Nothing ends these opens, as when their pins wait for a dead shard.
+func TestOpensLeaveRoomForPostsAndOtherRequests(t *testing.T) {
+	for name, limit := range map[string]func(*crowd){
+		"of a session": func(c *crowd) { c.Allow(1, 1<<40) },
+		"of a key": func(c *crowd) {
+			c.File.Limits = func(uint16, uint64) cluster.Limits {
+				return cluster.Limits{Sessions: 100, Tickets: 4000, Bytes: 1 << 30, Unread: 1 << 30, Silence: time.Hour}
+			}
+		},
+		"of the allowance": func(*crowd) {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCrowd(t, 2)
+			limit(c)
+			client, number, opens := c.client(), uint64(0), make([]wire.Op, 500)
+			for answer := wire.Done; answer == wire.Done; answer = c.answer(client, opens...) {
+				for i := range opens {
+					number++
+					opens[i] = wire.Op{Verb: wire.Open, Number: number}
+				}
+			}
+			names := namesIn(c.Log, "", 20)
+			post := lt.Add(number+2, wire.NoWindow, names[1])
+			post.Plan.Post = &wire.Post{Home: wire.Ref{Shard: 2, Session: client.ID, Op: 1}, Legs: wire.Legs{{Pin: wire.Ref{Session: client.ID, Op: 1}}}}
+			if read, posted := c.answer(client, lt.Get(number+1, names...)), c.answer(client, post); read != 0 || posted == wire.Overloaded {
+				t.Errorf("after %d opens a read is answered %d, and a post %d", number, read, posted)
+			}
+			if again := c.answer(client, wire.Op{Verb: wire.Open, Number: number + 3}); again != wire.Done {
+				t.Errorf("an open in the place of the one that has ended is answered %d", again)
+			}
+		})
+	}
+}
