@@ -47,6 +47,8 @@ func TestBadWorkloadsSayWhatIsWrong(t *testing.T) {
 		{`"workers": 4`, `"workers": 4, "calls": "Apply"`, `must be "held", "apply" or "update"`},
 		{`"workers": 4`, `"workers": 4, "calls": "apply", "hold_ms": 1`, `hold_ms needs`},
 		{`"workers": 4`, `"workers": 4, "fee_accounts": -1`, `fee_accounts is -1`},
+		{`"workers": 4`, `"workers": 4, "keys": {"hot_records": 101}`, `keys.hot_records is 101`},
+		{`"workers": 4`, `"workers": 4, "keys": {"hot_share": 0.5}`, `keys.hot_share needs`},
 		{`}]}`, `}]} {}`, `not JSON`},
 		{plain, ``, `not JSON`},
 		{plain, `[]`, `must be a JSON object`},
