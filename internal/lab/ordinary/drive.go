@@ -15,7 +15,7 @@ const (
 
 type job struct {
 	phase    *phase
-	due      time.Time
+	due      time.Duration // after the phase's beginning
 	transfer bool
 }
 
@@ -30,8 +30,9 @@ func drive(ctx context.Context, b *bank, workers int, schedule []*phase) error {
 		}
 		if err := call(ctx, b.clients[worker%len(b.clients)]); err != nil {
 			fail(err)
+		} else if j.transfer {
+			j.phase.record(j.due)
 		}
-		j.phase.record(j)
 	}
 	var busy sync.WaitGroup
 	jobs := make(chan job, workers)
@@ -49,8 +50,8 @@ func drive(ctx context.Context, b *bank, workers int, schedule []*phase) error {
 	time.Sleep(time.Second / 2) // the workers start meanwhile
 	begin := time.Now()
 	for _, p := range schedule {
-		if running.Err() == nil {
-			p.measure(func() { p.dispatch(begin, start) })
+		if p.begin = begin; running.Err() == nil {
+			p.measure(func() { p.dispatch(start) })
 		}
 		begin = begin.Add(p.length)
 	}
@@ -63,17 +64,17 @@ func drive(ctx context.Context, b *bank, workers int, schedule []*phase) error {
 }
 
 // dispatch starts a phase's jobs as a Poisson stream.
-func (p *phase) dispatch(begin time.Time, start func(job)) {
+func (p *phase) dispatch(start func(job)) {
 	gap := float64(time.Second) * grantsPerJob / float64(p.rate)
 	var now time.Duration
 	for at := gap * rand.ExpFloat64(); at < float64(p.length); at += gap * rand.ExpFloat64() {
 		due := time.Duration(at)
 		if now < due {
-			if now = time.Since(begin); now < due {
+			if now = time.Since(p.begin); now < due {
 				time.Sleep(max(due-now, beat))
-				now = time.Since(begin)
+				now = time.Since(p.begin)
 			}
 		}
-		start(job{p, begin.Add(due), rand.Float64() < transferShare})
+		start(job{p, due, rand.Float64() < transferShare})
 	}
 }

@@ -1,50 +1,72 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"math"
+	"runtime/debug"
 	"runtime/metrics"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
 )
+
+// A collection disturbs the jobs that are under way within this time of its end.
+const nearCollection = 50 * time.Millisecond
 
 // phase is a time of steady load, and what was measured in it.
 type phase struct {
 	length time.Duration
 	rate   int // grants a second
 
-	transfers, reads latencies
-	took             time.Duration
-	used             usage
+	begin     time.Time
+	transfers []sample
+	recorded  atomic.Int64
+	took      time.Duration
+	used      usage
 }
 
-// latencies counts times in buckets that grow by a hundredth.
-type latencies [2400]atomic.Int32
+// sample is one transfer, in microseconds. It is small, since a larger heap would make collections rarer.
+type sample struct{ due, took uint32 }
 
-func (l *latencies) add(d time.Duration) {
-	l[min(int(100*math.Log1p(float64(d.Microseconds()))), len(l)-1)].Add(1)
+func newPhase(length time.Duration, rate int) *phase {
+	return &phase{length: length, rate: rate, transfers: make([]sample, 1000+int(float64(rate)*length.Seconds()*transferShare))}
 }
 
-// ms returns the time in which a share of the jobs ended.
-func (l *latencies) ms(share float64) float64 {
-	var total, below float64
-	for i := range l {
-		total += float64(l[i].Load())
+func (p *phase) record(due time.Duration) {
+	if i := p.recorded.Add(1) - 1; i < int64(len(p.transfers)) {
+		p.transfers[i] = sample{uint32(due.Microseconds()), uint32((time.Since(p.begin) - due).Microseconds())}
 	}
-	i := 0
-	for ; below < share*total; i++ {
-		below += float64(l[i].Load())
-	}
-	return math.Expm1(float64(i)/100) / 1000
 }
 
-func (p *phase) record(j job) {
-	if j.transfer {
-		p.transfers.add(time.Since(j.due))
-	} else if j.due.Nanosecond()%16 == 0 { // a sample, so that the workers do not fight over the counters
-		p.reads.add(time.Since(j.due))
+// ms returns the time in which a share of some transfers ended. Those are sorted by their times.
+func ms(transfers []sample, share float64) float64 {
+	if len(transfers) == 0 {
+		return math.NaN()
 	}
+	return float64(transfers[int(share*float64(len(transfers)))].took) / 1000
+}
+
+// undisturbed returns the transfers that met no collection of this process.
+func (p *phase) undisturbed(transfers []sample) []sample {
+	var collections debug.GCStats
+	debug.ReadGCStats(&collections)
+	return slices.DeleteFunc(slices.Clone(transfers), func(s sample) bool {
+		due, took := p.begin.Add(time.Duration(s.due)*time.Microsecond), time.Duration(s.took)*time.Microsecond
+		return slices.ContainsFunc(collections.PauseEnd, func(end time.Time) bool {
+			return end.Sub(due) > -nearCollection && end.Sub(due) < took+nearCollection
+		})
+	})
+}
+
+// slowestBySecond lists the longest time of a transfer for each second, in ms.
+func (p *phase) slowestBySecond(transfers []sample) []uint32 {
+	slowest := make([]uint32, (p.length+time.Second-1)/time.Second)
+	for _, s := range transfers {
+		slowest[s.due/1e6] = s.took / 1000
+	}
+	return slowest
 }
 
 // usage is what the process has spent so far.
@@ -70,8 +92,10 @@ func (p *phase) measure(run func()) {
 }
 
 func (p *phase) String() string {
+	all := p.transfers[:min(int(p.recorded.Load()), len(p.transfers))]
+	slices.SortFunc(all, func(a, b sample) int { return cmp.Compare(a.took, b.took) })
 	grants := float64(p.rate) * p.length.Seconds()
-	return fmt.Sprintf("%6.0f/s: transfer p50 %.1f p90 %.1f p99 %.1f p99.9 %.0f, read p50 %.1f ms; a grant %.0f µs %.0f B %.1f objects; %d collections",
-		grants/p.took.Seconds(), p.transfers.ms(0.5), p.transfers.ms(0.9), p.transfers.ms(0.99), p.transfers.ms(0.999), p.reads.ms(0.5),
-		float64(p.used.processor.Microseconds())/grants, float64(p.used.bytes)/grants, float64(p.used.objects)/grants, p.used.collections)
+	return fmt.Sprintf("%.0f/s: p50 %.1f p90 %.1f p99 %.1f p99.9 %.0f ms; p99 %.1f away from %d collections; slowest %v; a grant %.0f µs %.0f B %.1f objects",
+		grants/p.took.Seconds(), ms(all, 0.5), ms(all, 0.9), ms(all, 0.99), ms(all, 0.999), ms(p.undisturbed(all), 0.99), p.used.collections, p.slowestBySecond(all),
+		float64(p.used.processor.Microseconds())/grants, float64(p.used.bytes)/grants, float64(p.used.objects)/grants)
 }
