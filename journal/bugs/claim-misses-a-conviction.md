@@ -12,6 +12,10 @@ Found by an independent review of what the journal and the manual admitted. The 
 
 **What failed.** Witnesses stated slow evidence once more when a majority first held it. [Two claims could then count it](claim-counts-a-conviction-twice.md), so that was undone.
 
-**Tests.** `TestAConvictionThatSpreadsSlowlyIsStated` is expected to fail. The list has `TestAConvictionWhoseOnlyHolderRestartsIsListed` and `TestAConvictionThatOnlyLaterWitnessesSeeIsListed` in the simulator, and the vectors in `claims.json`.
+**Fixed from rules 6.** The witnesses [agree on one date](refills-move-a-conviction.md), so a conviction that spreads slowly is counted, and only once.
+
+**Left.** One that comes to light after a change of the cluster file is still undated. A new set cannot tell it from one that the old set has dated, unless it has most of the old set's diaries. A change hands over no diaries, and both verifiers would need to know which sets had them.
+
+**Tests.** `TestAConvictionThatSpreadsSlowlyIsCounted` and `TestAConvictionWhoseOnlyHolderRestartsIsCounted`. `TestAConvictionThatOnlyLaterWitnessesSeeIsListed` is expected to fail. The list of undated ones also has vectors in `claims.json`.
 
 **Cost.** None.

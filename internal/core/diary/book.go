@@ -29,7 +29,7 @@ type book struct {
 	name       service.Name
 	fine       bool // as in a statement
 	statements []service.Statement
-	convicted  map[evidence.Accusation]bool
+	convicted  map[evidence.Accusation]int64 // with the date that was stated
 
 	changed, saving bool
 	saveAt, savedAt time.Duration
@@ -40,13 +40,13 @@ func (b *book) Code(c *codec.Coder) { codec.List(c, &b.statements, (*service.Sta
 
 // Load returns what the disk has. It does without a record that it cannot read, since the other witnesses have theirs.
 func Load(store core.ServiceStore) *Diary {
-	d := &Diary{book: book{store: store, convicted: map[evidence.Accusation]bool{}}}
+	d := &Diary{book: book{store: store, convicted: map[evidence.Accusation]int64{}}, undated: map[evidence.Accusation]*undated{}}
 	if codec.Decode(store.Service(), &d.book) != nil {
 		d.statements = nil
 	}
 	for _, s := range d.statements {
 		for _, c := range s.Convictions {
-			d.convicted[c.Accusation] = true
+			d.convicted[c.Accusation] = c.Seen
 		}
 	}
 	return d
@@ -56,6 +56,9 @@ func Load(store core.ServiceStore) *Diary {
 func (d *Diary) Attach(env core.Env, shard uint16, set uint32, witness uint8, fine bool) {
 	d.env, d.name, d.fine = env, service.Name{Shard: shard, Set: set, Witness: witness}, fine
 	d.saveAt = env.Now() + saveEvery
+	for _, u := range d.toAsk {
+		clear(u.told) // the witnesses' positions may have changed
+	}
 	d.Note(Moment{})
 }
 
@@ -69,8 +72,17 @@ func (b *book) latest(ms int64) *service.Statement {
 		}
 	}
 	b.name.Begun = max(b.env.Wall(), b.name.Begun+1)
-	b.statements = append(b.statements[max(0, len(b.statements)+1-keptStatements):], service.Statement{Name: b.name, Fine: b.fine})
+	if len(b.statements) >= keptStatements {
+		b.dropOne()
+	}
+	b.statements = append(b.statements, service.Statement{Name: b.name, Fine: b.fine})
 	return &b.statements[len(b.statements)-1]
+}
+
+// dropOne forgets the oldest statement. Those with convictions may stay in the older half, since peers ask for their dates.
+func (b *book) dropOne() {
+	i := max(0, slices.IndexFunc(b.statements[:keptStatements/2], func(s service.Statement) bool { return len(s.Convictions) == 0 }))
+	b.statements = slices.Delete(b.statements, i, i+1)
 }
 
 func (b *book) write(p service.Span) {
@@ -92,14 +104,13 @@ func (b *book) write(p service.Span) {
 	s.Spans = append(s.Spans, p)
 }
 
-// Convict notes evidence that deposes a coordinator, unless it has been noted before.
-func (d *Diary) Convict(a evidence.Accusation, seen time.Time) {
-	if d.convicted[a] {
-		return
+// state adds a conviction, unless it has been stated before.
+func (b *book) state(c service.Conviction) {
+	if _, stated := b.convicted[c.Accusation]; !stated {
+		s := b.latest(service.LastSecond * service.PerSecond)
+		s.Convictions = append(s.Convictions, c)
+		b.convicted[c.Accusation], b.saveAt = c.Seen, 0
 	}
-	s := d.latest(service.LastSecond * service.PerSecond)
-	s.Convictions = append(s.Convictions, service.Conviction{Accusation: a, Seen: min(max(seen.Unix(), 0), service.LastSecond-1)})
-	d.convicted[a], d.saveAt = true, 0
 }
 
 // Since returns copies of the statements from the one that was begun then, or all if none was.

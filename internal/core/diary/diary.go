@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core/election"
+	"github.com/lockledger/lockledger/internal/protocol/evidence"
 	"github.com/lockledger/lockledger/internal/protocol/service"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -39,6 +40,8 @@ type Moment struct {
 // Diary runs in its witness's turn.
 type Diary struct {
 	book
+	undated map[evidence.Accusation]*undated
+	toAsk   []*undated // the same, in the order of their turns
 	// The last moment, by the machine's two clocks.
 	now  time.Duration
 	wall int64

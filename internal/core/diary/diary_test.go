@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core"
+	"github.com/lockledger/lockledger/internal/protocol/evidence"
 	"github.com/lockledger/lockledger/internal/protocol/service"
 )
 
@@ -60,5 +61,19 @@ func TestWhatIsStatedOfAGap(t *testing.T) {
 		if got := stated(c.fine, c.stops, c.returns); !slices.Equal(got, c.want) {
 			t.Errorf("%s: %v is unserved, want %v", name, got, c.want)
 		}
+	}
+}
+
+func TestAConvictionKeepsItsDateThroughManyStarts(t *testing.T) {
+	m := new(machine)
+	d := Load(m)
+	d.Attach(m, 0, 0, 0, true)
+	d.Convict(evidence.Accusation{Epoch: 1}, time.Unix(1000, 0))
+	for range 2 * keptStatements {
+		d.Attach(m, 0, 0, 0, true)
+		d.latest(0)
+	}
+	if all := d.Since(0); len(all) != keptStatements || len(all[0].Convictions) != 1 || all[0].Convictions[0].Seen != 1000 {
+		t.Errorf("the first of %d statements is %+v", len(all), all[0])
 	}
 }

@@ -127,6 +127,8 @@ func (w *Witness) fromWitness(from core.Peer, m wire.Message) {
 		w.receiveLeaderless(m)
 	case *wire.StopSigned:
 		w.stopping.signed[from.N] = *m
+	case *wire.Sightings:
+		w.diary.ReceiveSightings(from, m)
 	case *wire.Silences:
 		w.leases.Adopt(m.List, w.env.Now())
 	default:

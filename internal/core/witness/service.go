@@ -44,9 +44,7 @@ func (w *Witness) noteHeard(n int) {
 // noteService runs at the pace of gossip.
 func (w *Witness) noteService() {
 	d := &w.diary
-	for _, v := range d.convicted {
-		d.Convict(v.Accusation, cmp.Or(v.Seen, time.Unix(0, w.env.Wall())))
-	}
+	w.noteConvictions()
 	m, foremost := diary.Moment{Heard: 1 << w.me, Leader: service.NoLeader}, w.disk.tip
 	awaits := w.allAwaitAnEpoch()
 	for n := range w.peers {
@@ -59,10 +57,29 @@ func (w *Witness) noteService() {
 	if n := w.File.Coordinator(w.epoch.leader.Key); n >= 0 {
 		m.Leader = uint8(n)
 	}
-	m.Fit = w.keepsUpWith(foremost) && (w.good() || awaits) && bits.OnesCount16(m.Heard) >= w.shard.Quorum() && !w.slow() && w.wantsService()
+	inQuorum := (w.good() || awaits) && bits.OnesCount16(m.Heard) >= w.shard.Quorum()
+	if inQuorum {
+		d.Agree(m.Heard, w.shard.Quorum())
+	}
+	m.Fit = w.keepsUpWith(foremost) && inQuorum && !w.slow() && w.wantsService()
 	m.Common, _, _ = w.timeOfDay()
 	d.Note(m)
-	d.missed, d.convicted = 0, nil
+	d.missed = 0
+}
+
+// noteConvictions leaves out those of other shards. This one's witnesses may all hear of them late, and would sign a second date.
+func (w *Witness) noteConvictions() {
+	d := &w.diary
+	note := d.Convict
+	if wire.AgreedConvictionDates.In(w.File.MaxRules()) {
+		note = d.Sight
+	}
+	for _, v := range d.convicted {
+		if v.Shard == w.Shard {
+			note(v.Accusation, cmp.Or(v.Seen, time.Unix(0, w.env.Wall())))
+		}
+	}
+	d.convicted = nil
 }
 
 // allAwaitAnEpoch reports whether most witnesses have rebooted, and lack only a coordinator to regain their standing.

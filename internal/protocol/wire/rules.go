@@ -215,4 +215,6 @@ const (
 	DatedSends Feature = 6
 	// WaitingRunsHoldMarks has a `run --once` hold its marks while it waits for its lock. A run of 0.6.0 would wait for those with the lock held, for ever.
 	WaitingRunsHoldMarks Feature = 6
+	// AgreedConvictionDates has witnesses exchange Sightings, and state one date for a conviction. Before it, each states its own.
+	AgreedConvictionDates Feature = 6
 )

@@ -235,7 +235,7 @@ func forkOfLeader(t *testing.T, w *sim.World) *evidence.Verdict {
 	t.Helper()
 	var h wire.Header
 	w.Tap(func(p *sim.Packet) {
-		if sim.Is[*wire.Batch](p) {
+		if sim.Is[*wire.Batch](p) && p.Shard == 0 {
 			h = p.Header()
 		}
 	})
@@ -250,30 +250,85 @@ func forkOfLeader(t *testing.T, w *sim.World) *evidence.Verdict {
 	return proof
 }
 
-func TestAConvictionThatSpreadsSlowlyIsStated(t *testing.T) {
+// expectDated demands that each of the kept statements, and of those that the witnesses have now, gives the proof one date from about then.
+func expectDated(t *testing.T, w *sim.World, kept service.Collection, proof *evidence.Verdict, when int64) {
+	t.Helper()
+	all := judged(t, w, kept).Convictions
+	if len(all) != 1 || all[0].Accusation != proof.Accusation || all[0].Seen < when || all[0].Seen > when+5 {
+		t.Fatalf("the convictions are %+v, and one is expected at %d", all, when)
+	}
+	for _, s := range kept.Sorted() {
+		if len(s.Convictions) > 0 && !slices.Equal(s.Convictions, all) {
+			t.Errorf("witness %d of shard %d states %+v, and a majority %+v", s.Witness, s.Shard, s.Convictions, all)
+		}
+	}
+	if later := judged(t, w, service.Collection{}).Convictions; !slices.Equal(later, all) {
+		t.Errorf("a new archive has %+v, and the old one %+v", later, all)
+	}
+}
+
+func unixNow(w *sim.World) int64 { return w.Witnesses[0].Wall() / 1e9 }
+
+func TestAConvictionThatSpreadsSlowlyIsCounted(t *testing.T) {
 	w, c := serving(t, sim.Config{})
 	proof := forkOfLeader(t, w)
 	onEach(slices.Concat(w.Witnesses[1:], w.Coordinators), (*sim.Node).Kill)
 	c.Send(0, w.Witnesses[0], &wire.Evidence{Piece: proof.Piece})
+	when := unixNow(w) + 70
 	for _, n := range w.Witnesses[1:] {
 		w.Run(70 * time.Second)
 		n.Start()
 	}
 	w.Run(5 * time.Second)
-	kept, stated := service.Collection{}, map[uint8]bool{}
-	r := judged(t, w, kept)
-	for _, s := range kept.Sorted() {
-		if len(s.Convictions) > 0 {
-			stated[s.Witness] = true
-		}
+	expectDated(t, w, service.Collection{}, proof, when)
+}
+
+// A client hands the evidence in again at each start, before a peer can.
+func TestRefillsMoveNoConviction(t *testing.T) {
+	lengthy.Test(t)
+	for _, witnesses := range []int{3, 5} {
+		t.Run(fmt.Sprint(witnesses), func(t *testing.T) {
+			w, c := serving(t, sim.Config{Witnesses: witnesses})
+			old, proof, kept := w.Witnesses[1].Backup(), forkOfLeader(t, w), service.Collection{}
+			when := unixNow(w)
+			onEach(w.Witnesses[3:], (*sim.Node).Kill)
+			c.Send(0, w.Witnesses[0], &wire.Evidence{Piece: proof.Piece})
+			w.Run(70 * time.Second)
+			w.Statements(kept)
+			onEach(w.Witnesses[3:], (*sim.Node).Start)
+			for i, n := range w.Witnesses[:3] {
+				if !w.Settle(soon) {
+					t.Fatal("the cluster does not recover")
+				}
+				if n.Wipe(); i == 1 {
+					n.Restore(old)
+				}
+				apart := w.Drop(sim.From(w.Witnesses...), sim.To(n))
+				n.Start()
+				w.Run(time.Second)
+				c.Send(0, n, &wire.Evidence{Piece: proof.Piece})
+				w.Run(time.Second)
+				apart.Remove()
+				w.Run(3 * time.Second)
+			}
+			expectDated(t, w, kept, proof, when)
+		})
 	}
-	if len(stated) != len(w.Witnesses) {
-		t.Fatalf("cannot stage: only %v have stated it", stated)
+}
+
+func TestAShardThatHearsOfAConvictionLateGivesItNoSecondDate(t *testing.T) {
+	w, c := serving(t, sim.Config{Shards: 2})
+	proof := forkOfLeader(t, w)
+	when := unixNow(w)
+	late := w.Drop(func(p *sim.Packet) bool { return p.Shard != proof.Shard && sim.Is[*wire.Evidence](p) })
+	c.Send(proof.Shard, w.Witnesses[0], &wire.Evidence{Piece: proof.Piece})
+	w.Run(62 * time.Second)
+	late.Remove()
+	w.Run(5 * time.Second)
+	if len(w.Witnesses[0].Witness(1-proof.Shard).Evidence()) == 0 {
+		t.Fatal("cannot stage: the other shard has not heard of it")
 	}
-	if len(r.Convictions)+len(r.Undated) != 1 {
-		t.Fatalf("the convictions are %+v, and the undated ones %+v", r.Convictions, r.Undated)
-	}
-	knownbug.Shows(t, "claim-misses-a-conviction", len(r.Convictions) == 0, "a conviction that every witness has stated is not counted")
+	expectDated(t, w, service.Collection{}, proof, when)
 }
 
 // Two witnesses see a proof together, and neither learns that of the other. The third returns over a minute later.
@@ -303,14 +358,7 @@ func TestNoMakerMovesAConviction(t *testing.T) {
 	}
 }
 
-func expectUndated(t *testing.T, w *sim.World, proof *evidence.Verdict) {
-	t.Helper()
-	if r := judged(t, w, service.Collection{}); len(r.Convictions) != 0 || len(r.Undated) != 1 || r.Undated[0].Accusation != proof.Accusation {
-		t.Errorf("the convictions are %+v, and the undated ones %+v", r.Convictions, r.Undated)
-	}
-}
-
-func TestAConvictionWhoseOnlyHolderRestartsIsListed(t *testing.T) {
+func TestAConvictionWhoseOnlyHolderRestartsIsCounted(t *testing.T) {
 	w, c := serving(t, sim.Config{})
 	proof := forkOfLeader(t, w)
 	onEach(slices.Concat(w.Witnesses[1:], w.Coordinators), (*sim.Node).Kill)
@@ -318,10 +366,11 @@ func TestAConvictionWhoseOnlyHolderRestartsIsListed(t *testing.T) {
 	w.Run(70 * time.Second)
 	w.Witnesses[0].Kill()
 	onEach(w.Witnesses[:2], (*sim.Node).Start)
+	when := unixNow(w)
 	w.Run(70 * time.Second)
 	w.Witnesses[2].Start()
 	w.Run(5 * time.Second)
-	expectUndated(t, w, proof)
+	expectDated(t, w, service.Collection{}, proof, when)
 }
 
 func TestAConvictionThatOnlyLaterWitnessesSeeIsListed(t *testing.T) {
@@ -331,7 +380,11 @@ func TestAConvictionThatOnlyLaterWitnessesSeeIsListed(t *testing.T) {
 	w.Run(5 * time.Second)
 	c.Send(0, w.Witnesses[0], &wire.Evidence{Piece: proof.Piece})
 	w.Run(5 * time.Second)
-	expectUndated(t, w, proof)
+	r := judged(t, w, service.Collection{})
+	if all := slices.Concat(r.Convictions, r.Undated); len(all) != 1 || all[0].Accusation != proof.Accusation {
+		t.Fatalf("the convictions are %+v, and the undated ones %+v", r.Convictions, r.Undated)
+	}
+	knownbug.Shows(t, "claim-misses-a-conviction", len(r.Convictions) == 0, "a conviction that every witness has stated is not counted")
 }
 
 func TestAConvictionIsStatedOnceThroughRestarts(t *testing.T) {
