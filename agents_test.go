@@ -51,9 +51,7 @@ func TestThroughAgents(t *testing.T) {
 
 func (b *bank) through(addresses []string, options ...lockledger.Option) *bank {
 	b.t.Helper()
-	ctx, cancel := context.WithTimeout(b.t.Context(), time.Minute) // the bank's has run out in a test that gives each part its own
-	defer cancel()
-	c, err := lockledger.Open(ctx, b.cluster.Profile(), append(options, lockledger.WithAgents(addresses...))...)
+	c, err := lockledger.Open(b.ctx, b.cluster.Profile(), append(options, lockledger.WithAgents(addresses...))...)
 	b.check(err)
 	b.t.Cleanup(func() { c.Close() })
 	return &bank{c, b.t, b.ctx, b.cluster, addresses}

@@ -32,8 +32,6 @@ type bank struct {
 }
 
 func newBank(t testing.TB, o local.Options) *bank {
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	t.Cleanup(cancel)
 	through := o.Agents == nil && throughAgents(t)
 	if through {
 		o.Agents = new(1)
@@ -43,7 +41,7 @@ func newBank(t testing.TB, o local.Options) *bank {
 		t.Fatal(err)
 	}
 	t.Cleanup(cluster.Close)
-	b := &bank{t: t, ctx: ctx, cluster: cluster}
+	b := &bank{t: t, ctx: lengthy.Context(t), cluster: cluster}
 	if through {
 		b.agents = cluster.AgentAddresses()
 	}
@@ -437,6 +435,9 @@ func testGivingUp(b *bank) {
 	closing.Close()
 	if err := <-ended; !errors.Is(err, want) {
 		b.t.Fatalf("one whose client was closed gave %v", err)
+	}
+	if b.agents != nil {
+		b.awaitWaiters(0) // the agent withdraws it when the stream ends, which may be after Close has returned
 	}
 	b.check(holder.Release(b.ctx))
 	b.has(name, "nil")

@@ -132,9 +132,6 @@ func (b *bank) startPayments(n int, payer func(i int) string) (wait func()) {
 func TestPaymentsBeyondTheClientsRoomWaitWithNothingHeld(t *testing.T) {
 	lengthy.Test(t)
 	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Shards: 3, Agents: new(0)})
-	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute) // so many payments are slow under the race detector
-	defer cancel()
-	b.ctx = ctx
 	paid := withFee(b.on(0, "early"), lockledger.Once("paid"+cluster.LastShardTag))
 	b.apply(nil, paid...)
 	const most = seats.PerShard

@@ -24,9 +24,7 @@ func withFeeAccount(t *testing.T, test func(b *bank, prefix, fees string)) {
 	eachWay(whole, func(way string, b *bank) {
 		for shard := range 3 {
 			prefix := fmt.Sprint(way, shard, "/")
-			ctx, cancel := context.WithTimeout(t.Context(), time.Minute) // for each, since the race detector takes 25 s over all
-			test(&bank{b.Client, t, ctx, b.cluster, b.agents}, prefix, b.on(shard, prefix+"fees"))
-			cancel()
+			test(b, prefix, b.on(shard, prefix+"fees"))
 		}
 	})
 }

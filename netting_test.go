@@ -1,7 +1,6 @@
 package lockledger_test
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -65,9 +64,6 @@ func TestANettingJobIsAllOrNothing(t *testing.T) {
 	for _, shards := range []int{1, 3} {
 		b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Shards: shards, Gateways: new(1), Agents: new(1)})
 		eachWay(b, func(way string, b *bank) {
-			ctx, cancel := context.WithTimeout(t.Context(), time.Minute) // for each way, since the race detector takes 12 s over one
-			defer cancel()
-			b = &bank{b.Client, t, ctx, b.cluster, b.agents}
 			names := accounts(way+"/", lockledger.MaxRecords-1)
 			b.apply(lockledger.ErrCondition, netting(way+"-unfunded", names, 0)...)
 			b.has(names[1], "nil")

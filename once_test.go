@@ -346,9 +346,6 @@ func TestADatedJobThatComesAfterTheRetentionIsRefused(t *testing.T) {
 	lengthy.Test(t)
 	t.Parallel()
 	b, issued := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Shards: 2, Retention: time.Second}), time.Now()
-	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
-	defer cancel()
-	b.ctx = ctx
 	all := b.attempts()
 	for _, a := range all {
 		a.pays(a.id("kept"), nil)
@@ -357,13 +354,13 @@ func TestADatedJobThatComesAfterTheRetentionIsRefused(t *testing.T) {
 	}
 	// This job runs until its date has become too old. A call-off waits for it, whether it comes before then or after.
 	slow, calledOff := lockledger.Once("slow").Issued(issued), make(chan error, 2)
-	running, err := b.Acquire(ctx, slow)
+	running, err := b.Acquire(b.ctx, slow)
 	if err != nil {
 		t.Fatal(err)
 	}
-	go func() { calledOff <- b.CallOff(ctx, slow) }()
+	go func() { calledOff <- b.CallOff(b.ctx, slow) }()
 	for _, a := range all {
-		for errors.Is(errOf(b.Acquire(ctx, a.id("off").Issued(issued))), lockledger.ErrCalledOff) {
+		for errors.Is(errOf(b.Acquire(b.ctx, a.id("off").Issued(issued))), lockledger.ErrCalledOff) {
 			time.Sleep(100 * time.Millisecond)
 		}
 		for _, job := range []string{"paid", "off", "never seen"} {
@@ -371,9 +368,9 @@ func TestADatedJobThatComesAfterTheRetentionIsRefused(t *testing.T) {
 			a.callsOff(a.id(job).Issued(issued), lockledger.ErrTooOld)
 		}
 		old, add := a.id("paid").Issued(issued), lockledger.Add(a.name, 1)
-		a.is("an old id beside a new one", errOf(b.Apply(ctx, old, a.id("unused"), add)), lockledger.ErrIDReused)
-		a.is("an old id beside a done one", errOf(b.Acquire(ctx, old, a.id("kept"), lockledger.Exclusive(a.name))), lockledger.ErrIDReused)
-		a.is("two old ids", errOf(b.Apply(ctx, old, a.id("off").Issued(issued), add)), lockledger.ErrTooOld)
+		a.is("an old id beside a new one", errOf(b.Apply(b.ctx, old, a.id("unused"), add)), lockledger.ErrIDReused)
+		a.is("an old id beside a done one", errOf(b.Acquire(b.ctx, old, a.id("kept"), lockledger.Exclusive(a.name))), lockledger.ErrIDReused)
+		a.is("two old ids", errOf(b.Apply(b.ctx, old, a.id("off").Issued(issued), add)), lockledger.ErrTooOld)
 		a.pays(a.id("new").Issued(time.Now()), nil)
 		a.pays(a.id("undated"), nil)
 		a.pays(a.id("kept"), lockledger.ErrAlreadyCommitted)
@@ -384,11 +381,11 @@ func TestADatedJobThatComesAfterTheRetentionIsRefused(t *testing.T) {
 		a.callsOff(a.id("never seen"), nil)
 		b.has(a.name, "4")
 	}
-	go func() { calledOff <- b.CallOff(ctx, slow) }()
-	if _, err := b.TryAcquire(ctx, slow); !errors.Is(err, lockledger.ErrBusy) {
+	go func() { calledOff <- b.CallOff(b.ctx, slow) }()
+	if _, err := b.TryAcquire(b.ctx, slow); !errors.Is(err, lockledger.ErrBusy) {
 		t.Errorf("a repeat of the running job gets %v", err)
 	}
-	if err := running.MarkDone(ctx); err != nil {
+	if err := running.MarkDone(b.ctx); err != nil {
 		t.Fatal(err)
 	}
 	for range cap(calledOff) {

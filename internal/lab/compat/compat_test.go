@@ -15,7 +15,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/cli"
@@ -150,8 +149,7 @@ func start(t *testing.T, dir string, file *cluster.File) (context.Context, *loca
 	moved.Sign(must(profiles.LoadKey(filepath.Join(dir, "owner"))))
 	check(profiles.Save(moved, filepath.Join(dir, cluster.FileName)))
 
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	t.Cleanup(cancel)
+	ctx := lengthy.Context(t)
 	running := must(local.Start(ctx, dir, local.Options{}))
 	t.Cleanup(running.Close)
 	return ctx, running
@@ -161,9 +159,7 @@ func start(t *testing.T, dir string, file *cluster.File) (context.Context, *loca
 func command(t *testing.T, args ...string) (string, error) { return commandIn(t, "", args...) }
 
 func commandIn(t *testing.T, dir string, args ...string) (string, error) {
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	cmd := exec.CommandContext(ctx, must(os.Executable()), args...)
+	cmd := exec.CommandContext(lengthy.Context(t), must(os.Executable()), args...)
 	cmd.Env = append(os.Environ(), "LOCKLEDGER_LOCAL_NODE=1", "GORACE=atexit_sleep_ms=0")
 	var problems strings.Builder
 	cmd.Dir, cmd.Stderr = dir, &problems
