@@ -10,4 +10,4 @@ Found by an independent test of a fix for [start-reads-all-older-log](start-read
 
 **Test.** The independent script passes again. The code that it needed is gone.
 
-**Cost.** The slow start is back.
+**Cost.** The slow start was back, until [indexes were saved](start-reads-all-older-log.md).

@@ -100,7 +100,16 @@ func TestFlippedBit(t *testing.T) {
 			bit := w.rng.Int64N(min(f.Size*8, 256<<w.rng.IntN(16)))
 			w.disk = intact.Clone()
 			w.disk.Flip(f.Name, bit)
-			switch err := w.open(); {
+			err := w.open()
+			if err == nil {
+				// A start leaves the log from before the checkpoint to its readers. The node stops if one finds damage, and starts again.
+				first, _ := w.store.Bounds()
+				if _, err = w.store.Read(first, 1<<30); errors.Is(err, core.ErrDamaged) {
+					w.disk.Kill()
+					err = w.open()
+				}
+			}
+			switch {
 			case err == nil:
 				harmless++
 				w.must(w.model.differs(w.store))

@@ -12,6 +12,7 @@
 // # Files
 //
 //	log-N           a segment of the log, of up to 32 MiB
+//	index-N         where the batches are in a segment from before the checkpoint
 //	end             how far the log is synced
 //	checkpoint-X    the state after one batch, and supplements to it; two are kept, and up to two more while peers read them and there is room
 //	evidence-N      one piece of evidence, or the headers that may be halves of forks
@@ -26,6 +27,7 @@
 //
 // A coordinator stores only checkpoints and hand-overs. Log from before the checkpoint is kept for nodes that lag: 10
 // minutes of it, at most 2 GiB, and only while the disk has 64 MiB free. Only the segments that are being written stay open.
+// A start reads only the index of such a segment, so damage to it is found when it is read. The next start then reads it too.
 //
 // A checkpoint that does not fit is refused, and the store goes on.
 //
@@ -80,7 +82,9 @@
 //	6  the same, and empties the log
 //	7  in the file end, which has the last segment's header: how much of that is synced,
 //	   and as its index how far that was filled with blanks, or 0. It may also follow a segment's last record
-//	8  a checkpoint's chunk, a piece of evidence, the hand-overs and orders, or a page of changes that ends with the batch index
+//	8  a checkpoint's chunk, a piece of evidence, the hand-overs and orders, or a page of changes that ends with the batch index.
+//	   In an index file, which has its segment's header: the segment's end as the index, and five numbers of 8 bytes for each
+//	   run of batches: its two offsets, the bytes of its batches or 0, the first batch and their count
 //	9  reserves the segment's slots. The checksum leaves out its body, which is padding up to a multiple of
 //	   4 KiB and then two slots of one size: an eighth of the segment, and at most 256 KiB.
 //	   It is a bad record unless one slot starts with a whole record of kind 10

@@ -1,10 +1,11 @@
 package store
 
 import (
+	"slices"
 	"testing"
 
+	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/host/store/vfs"
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 )
 
 // metered counts the bytes that are read from a disk.
@@ -51,9 +52,67 @@ func TestAStartReadsOnlyTheLogThatItNeeds(t *testing.T) {
 	d := &metered{Dir: w.disk.Mount()}
 	s, err := w.openOn(d)
 	check(t, err)
-	segments := int64(d.bytes) / w.opts.SegmentBytes
-	if segments > 2*int64(len(s.segments)) {
+	if segments := int64(d.bytes) / w.opts.SegmentBytes; segments > 5 {
 		t.Errorf("it has read as much as %d segments, of %d", segments, len(s.segments))
 	}
-	knownbug.Shows(t, "start-reads-all-older-log", segments > 5, "a start reads all the log from before its checkpoint")
+	d.bytes = 0
+	if first, _ := s.Bounds(); first != 1 {
+		t.Errorf("its log begins at batch %d", first)
+	}
+	if _, err = s.Read(1, 0); err != nil || int64(d.bytes) > w.opts.SegmentBytes {
+		t.Errorf("reading the first batch takes %d bytes, and gives %v", d.bytes, err)
+	}
+	check(t, w.model.differs(s))
+}
+
+func TestALostOrGarbledIndexCostsOnlyTime(t *testing.T) {
+	w := withOlderLog(t)
+	intact, model, name := w.disk, w.model, w.store.segments[7].indexName()
+	for _, spoil := range []func(){
+		func() { check(t, w.disk.Mount().Remove(name)) },
+		func() { w.disk.Flip(name, 8*(fileHeaderSize+recordHeaderSize)) },
+		func() { w.disk.Crash() },
+	} {
+		w.disk, w.model = intact.Clone(), model
+		spoil()
+		w.reopen()
+		w.acknowledge(1500) // which saves it again
+		w.disk.Kill()
+		d := &metered{Dir: w.disk.Mount()}
+		s, err := w.openOn(d)
+		if check(t, err); int64(d.bytes) > 5*w.opts.SegmentBytes {
+			t.Errorf("the start after the next reads %d bytes", d.bytes)
+		}
+		check(t, w.model.differs(s))
+	}
+}
+
+// A read that meets damage stops the node. A start that did not see it would stop at each such read, for good.
+func TestDamageThatAReadFindsInOlderLogIsSeenByTheNextStart(t *testing.T) {
+	w := withOlderLog(t)
+	p := w.store.spans[3]
+	w.disk.Flip(p.segment.name(), 8*(p.from+recordHeaderSize))
+	check(t, w.open())
+	_, err := w.store.Read(p.first, 0)
+	wantErr(t, err, core.ErrDamaged)
+	w.disk.Kill()
+	wantErr(t, w.open(), core.ErrDamaged)
+}
+
+// The refill's checkpoint is of the last indexed batch, so the numbers alone do not show that the log was emptied.
+func TestNoIndexBringsBackLogFromBeforeARefill(t *testing.T) {
+	w := withOlderLog(t)
+	w.reopen()
+	at := w.store.spans[w.store.find(491)].segment
+	last := w.store.spans[slices.IndexFunc(w.store.spans, func(p span) bool { return p.segment == at })].first - 1
+	c, err := w.store.NewCheckpoint(last)
+	check(t, err)
+	check(t, c.Write([]byte{1}))
+	w.store.simulated = false // so that no upkeep drops the segments before the kill
+	check(t, c.Install())
+	w.disk.Kill()
+	check(t, w.open())
+	if first, _ := w.store.Bounds(); first != last+1 {
+		t.Errorf("after a refill at batch %d its log begins at batch %d", last, first)
+	}
 }

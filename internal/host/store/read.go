@@ -32,7 +32,10 @@ func (s *Store) ReadTo(from, to uint64, maxBytes int) ([][]byte, error) {
 	for _, p := range spans {
 		all, err := p.read(s.dir)
 		if err != nil {
-			return nil, s.explain(&p.segment.dropped, err)
+			if err = s.explain(&p.segment.dropped, err); errors.Is(err, core.ErrDamaged) { // the next start must see that too
+				err = errors.Join(err, s.removeIndex(p.segment.indexName()))
+			}
+			return nil, err
 		}
 		for _, b := range all[max(from, p.first)-p.first:] {
 			maxBytes -= len(b)

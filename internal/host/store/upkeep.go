@@ -71,7 +71,7 @@ func (s *Store) pause(d time.Duration) {
 	}
 }
 
-// tidy gives up one thing that is no longer needed or, if room is short, one that the node can do without.
+// tidy saves one index, or gives up one thing that is no longer needed or, if room is short, one that the node can do without.
 func (s *Store) tidy() (more bool, err error) { return s.tidyFor(0) }
 
 func (s *Store) tidyFor(growth int64) (more bool, err error) {
@@ -86,7 +86,10 @@ func (s *Store) tidyFor(growth int64) (more bool, err error) {
 		return true, err
 	}
 	if g := s.dropSegment(room); g != nil {
-		return true, s.retire(g.name(), g.salt, max(g.size, g.end))
+		return true, errors.Join(s.retire(g.name(), g.salt, max(g.size, g.end)), s.removeIndex(g.indexName()))
+	}
+	if saved, err := s.indexOlder(room); saved || err != nil {
+		return true, err
 	}
 	if s.dropCheckpoint(maxReplaced) {
 		return true, nil
