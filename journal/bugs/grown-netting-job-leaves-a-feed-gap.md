@@ -12,4 +12,4 @@
 
 **Cost.** One pass over the writes of a request that has over 2,048.
 
-**Left.** A pin's writes cannot be refused, since its home has decided. So a job across shards can still leave such a gap in a later shard, which is [open](pinned-netting-job-leaves-a-feed-gap.md). Its client knows the granted values, and could refuse it before the decision.
+**Left.** A pin's writes cannot be refused, since its home has decided. So a job across shards could still leave such a gap in a later shard, until [steps came in pieces](pinned-netting-job-leaves-a-feed-gap.md).

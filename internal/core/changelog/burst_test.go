@@ -73,20 +73,9 @@ func TestAHugeBatchLeavesNoGap(t *testing.T) {
 		t.Errorf("the batch takes another %d MiB", (now.TotalAlloc-before.TotalAlloc)>>20)
 	}
 
-	var joiner feed.Joiner
-	var whole []*feed.Batch
-	for page := feed.Page(nil); len(whole) == 0; question.Step, question.Offset = joiner.Step, uint32(len(page)) {
-		m := w.ask(question)
-		if m.Lack != 0 {
-			t.Fatalf("the changes after step %d are lacking, for reason %d", question.Step, m.Lack)
-		}
-		if page = append(page, m.Page...); !m.More {
-			batches, _ := page.Batches()
-			whole, page = joiner.Join(batches, m.To), nil
-		}
-	}
+	whole, _ := w.next(t, question)
 	right := 0
-	for _, step := range whole[0].Steps {
+	for _, step := range whole.Steps {
 		for write := range step.Writes.All {
 			if string(write.Old) == valueOf(string(write.Name)) {
 				right++
@@ -97,8 +86,8 @@ func TestAHugeBatchLeavesNoGap(t *testing.T) {
 		t.Errorf("%d writes come with their old values", right)
 	}
 
-	first, _ := slices.BinarySearchFunc(w.lasts, core.PageEnd{Batch: whole[0].Batch, Step: 1}, core.PageEnd.Compare)
-	w.lasts, w.disk, question.Step = w.lasts[first+1:], w.disk[first+1:], 0
+	first, _ := slices.BinarySearchFunc(w.lasts, core.PageEnd{Batch: whole.Batch, Step: 1}, core.PageEnd.Compare)
+	w.lasts, w.disk = w.lasts[first+1:], w.disk[first+1:]
 	if w.ask(question).Lack != wire.NotKept {
 		t.Error("the batch is served without its first section")
 	}

@@ -124,6 +124,9 @@ func (g *Log) addSections(d *feed.Draft) {
 	if p := g.newest(); p.after < p.last {
 		g.turnPage()
 	}
+	if g.wanted > core.ChangesKept/2 { // a reader has asked lately, and cannot ask again before all of them are queued
+		g.wanted = max(g.wanted, d.Size()+core.ChangesKept/4)
+	}
 	for section := range d.Sections(pagesPerSection * g.perPage) {
 		if before := g.newest(); before.section != nil {
 			before.to = section.Steps[0].Number - 1

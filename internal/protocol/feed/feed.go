@@ -47,10 +47,16 @@ const (
 	Forgotten             // a home no longer remembers its Legs
 )
 
+// isPiece is added to the kind in the encoding of a piece.
+const isPiece = 0x80
+
 // Step is one thing that a batch has done. Each record's writes come in order.
 type Step struct {
 	// Number counts the batch's steps from 1. It is the same on every witness and under every prefix.
 	Number uint32
+	// PieceOf, unless it is zero, is the number of the step that this is a piece of, and Number then counts pieces.
+	// Only a witness's pages have those; see Draft.Sections and Joiner.
+	PieceOf uint32
 	Kind   Kind
 	Key    sig.PublicKey // of the client; it is left out if there are no Writes
 	Legs   []Leg         // a pin's step has one, its own
@@ -60,7 +66,17 @@ type Step struct {
 // Code implements codec.Format.
 func (s *Step) Code(c *codec.Coder) {
 	codec.U32(c, &s.Number)
-	codec.U8(c, &s.Kind)
+	kind := s.Kind
+	if s.PieceOf != 0 {
+		kind |= isPiece
+	}
+	if codec.U8(c, &kind); kind&isPiece != 0 {
+		codec.U32(c, &s.PieceOf)
+		c.Require(s.PieceOf != 0, "a piece of no step")
+	}
+	if c.Reading() {
+		s.Kind = kind &^ isPiece
+	}
 	codec.List(c, &s.Legs, (*Leg).Code)
 	c.Require(s.Kind == Commit || s.Kind == Forgotten || s.Kind < Forgotten && len(s.Legs) == 1, "not a step")
 	if c.Bytes((*[]byte)(&s.Writes)); len(s.Writes) > 0 {

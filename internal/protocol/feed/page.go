@@ -109,7 +109,10 @@ func (b *Batch) Under(prefix []byte, rights cluster.Rights) *Batch {
 	return b
 }
 
-func (s Step) needless() bool { return len(s.Legs) == 0 && !s.Writes.HasRecord() }
+// needless spares a piece with only Once ids, since another piece may have a record.
+func (s Step) needless() bool {
+	return len(s.Legs) == 0 && !s.Writes.HasRecord() && (s.PieceOf == 0 || len(s.Writes) == 0)
+}
 
 // AsksForAll reports whether [Batch.Under] leaves every write.
 func AsksForAll(prefix []byte, rights cluster.Rights) bool {

@@ -189,6 +189,7 @@ func (e *Entry) Code(c *codec.Coder) {
 type Content struct {
 	Name     []byte
 	HasValue bool // an empty value is a value
+	Lasts    bool // the value never changes, so a part refers to it as to a long one; not encoded
 	Value    []byte
 }
 

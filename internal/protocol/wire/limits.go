@@ -22,7 +22,7 @@ const (
 
 	MaxGet      = 4096     // records in one Get
 	MaxGetBytes = 32 << 20 // of their values in one shard
-	// MaxOverwritten bounds the old values that one request replaces in a shard. They can grow while it waits, and a page of the feed must hold them all.
+	// MaxOverwritten bounds the old values that one request replaces in a shard. They can grow while it waits, and a reader of the feed gets them all at once.
 	MaxOverwritten = 4 * MaxGetBytes
 
 	// MaxProof has room for MaxGet full values, each shown at its grant and at its end.

@@ -203,6 +203,8 @@ const (
 	AllowancesOutlastChanges Feature = 6
 	// OverwritesLimited refuses a request that has waited, and would replace more than MaxOverwritten.
 	OverwritesLimited Feature = 6
+	// StepsInPieces has witnesses keep and serve a long step of the change feed in pieces. A reader of 0.6.0 cannot join those.
+	StepsInPieces Feature = 6
 	// FreeRecordsPassWaiters refuses a small request for free records for replies that are unread, and no longer for its session's waiting values.
 	FreeRecordsPassWaiters Feature = 6
 	// OpensLeaveRoom lets opens take only half of each limit on tickets, so that they cannot shut out their own posts.
