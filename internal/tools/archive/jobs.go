@@ -16,8 +16,9 @@ import (
 	"github.com/lockledger/lockledger/internal/tools/follow"
 )
 
-// Beside each file of log that names Once ids is a hash table of them, so a look-up reads a few
+// Beside each file of log is a hash table of the Once ids that it names, so a look-up reads a few
 // bytes of each. It has 8-byte slots, of which half are zero, and is probed linearly. It only says where to look.
+// Releases up to 0.6.0 wrote no table for a file without ids, and no endKeys.
 
 const slotBytes = 8
 
@@ -26,6 +27,11 @@ func jobKey(file uint64, id []byte) uint64 {
 	var room [8 + wire.MaxName]byte
 	sum := sha256.Sum256(append(binary.BigEndian.AppendUint64(room[:0], file), id...))
 	return binary.BigEndian.Uint64(sum[:]) | 1<<63
+}
+
+// endKeys are in a table beside its ids. The first says that the table has the second, which is that of the file's last batch.
+func endKeys(file, last uint64) []uint64 {
+	return []uint64{jobKey(file, []byte("end")), jobKey(file, binary.BigEndian.AppendUint64([]byte("end"), last))}
 }
 
 // jobKeys appends those of the Once ids that a stretch asks for. Tables for log of the first rules were written without its looks.
@@ -47,9 +53,6 @@ func jobKeys(keys []uint64, file uint64, s *follow.Stretch) []uint64 {
 }
 
 func saveJobs(path string, keys []uint64) (size int64, _ error) {
-	if len(keys) == 0 {
-		return 0, nil
-	}
 	slots := uint64(2 * len(keys))
 	table := make([]byte, slots*slotBytes)
 	for _, key := range keys {
@@ -63,7 +66,8 @@ func saveJobs(path string, keys []uint64) (size int64, _ error) {
 	return int64(len(table)), durable.WriteFile(path, table, 0o600)
 }
 
-func hasJob(path string, key uint64) (bool, error) {
+// mayHaveJob reports whether a table has the key, or is not for all of the batches, since a later file of log is lost.
+func mayHaveJob(path string, key uint64, of Batches) (bool, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return false, err
@@ -73,11 +77,14 @@ func hasJob(path string, key uint64) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	has, err := probe(file, size, key)
-	if err != nil {
-		return false, fmt.Errorf("%s: %w", path, err)
+	var has [3]bool
+	for i, key := range append(endKeys(of.First, of.Last), key) {
+		if has[i], err = probe(file, size, key); err != nil {
+			return false, fmt.Errorf("%s: %w", path, err)
+		}
 	}
-	return has, nil
+	givesEnd, endsThere, hasID := has[0], has[1], has[2]
+	return hasID || givesEnd && !endsThere, nil
 }
 
 func probe(table io.ReaderAt, size int64, key uint64) (bool, error) {
@@ -97,10 +104,10 @@ func probe(table io.ReaderAt, size int64, key uint64) (bool, error) {
 // Batches are those from First to Last.
 type Batches struct{ First, Last uint64 }
 
-// Job returns where the archive has requests that name the record of a Once id, oldest first.
+// Job returns where the archive may have requests that name the record of a Once id, oldest first. That includes log that it has lost.
 func (a *Archive) Job(id []byte) (places []Batches, _ error) {
 	shard := a.file.ShardOf(id)
-	tables, err := a.list(shard, filesJobs)
+	runs, err := a.index(shard) // first, so that the list has every file that it names
 	if err != nil {
 		return nil, err
 	}
@@ -108,24 +115,42 @@ func (a *Archive) Job(id []byte) (places []Batches, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	runs, err := a.index(shard)
-	if err != nil || len(runs) == 0 {
-		return nil, err
-	}
 	logs = append(logs, math.MaxUint64)
-	for _, first := range tables {
-		has, err := hasJob(a.path(shard, fileName(filesJobs, first)), jobKey(first, id))
-		if errors.Is(err, fs.ErrNotExist) && a.dropped(shard, first-1) != nil {
+	for _, r := range runs {
+		if r.Format == 0 || r.Base == r.Last {
 			continue
-		} else if err != nil {
-			return nil, err
 		}
-		if next, _ := slices.BinarySearch(logs, first+1); has {
-			places = append(places, Batches{first, min(logs[next]-1, runs[len(runs)-1].Last)})
+		i, _ := slices.BinarySearch(logs, r.Base+2) // the run's first file may begin before its state
+		if i == 0 && a.dropped(shard, r.Base) == nil {
+			places = append(places, Batches{r.Base + 1, min(logs[0]-1, r.Last)})
+		}
+		for i = max(i-1, 0); logs[i] <= r.Last; i++ {
+			file := Batches{logs[i], min(logs[i+1]-1, r.Last)}
+			has, err := mayHaveJob(a.path(shard, fileName(filesJobs, file.First)), jobKey(file.First, id), file)
+			if errors.Is(err, fs.ErrNotExist) {
+				has, err = a.logMayHaveJob(shard, file, id) && a.dropped(shard, file.Last-1) == nil, nil
+			}
+			if err != nil {
+				return nil, err
+			} else if has {
+				places = append(places, file)
+			}
 		}
 	}
-	if more, found := a.unlisted[shard]; found { // a copy that was cut off may lack their tables too
+	if more, found := a.unlisted[shard]; found { // a crash may have left an earlier file's table there
 		places = append(places, Batches{more.Base + 1, more.Last})
 	}
 	return places, nil
+}
+
+// logMayHaveJob reads batches that have no table. It is true if they cannot be read.
+func (a *Archive) logMayHaveJob(shard uint16, file Batches, id []byte) bool {
+	source := &reader{Archive: a, shard: shard, at: file.First - 1, last: file.Last}
+	defer source.close()
+	for key := jobKey(file.First, id); source.at < file.Last; {
+		if s, err := source.read(); err != nil || s != nil && slices.Contains(jobKeys(nil, file.First, s), key) {
+			return true
+		}
+	}
+	return false
 }

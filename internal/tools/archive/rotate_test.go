@@ -72,6 +72,23 @@ func TestALookUpStartsAtTheNearestState(t *testing.T) {
 	}
 }
 
+func TestALookUpMissesNoIDForALostFile(t *testing.T) {
+	for name, lose := range map[string]func(table, log string) error{
+		"its table": func(table, _ string) error { return os.Remove(table) },
+		"its log":   func(_, log string) error { return os.Remove(log) },
+		"both":      func(table, log string) error { return errors.Join(os.Remove(table), os.Remove(log)) },
+	} {
+		for first, batch := range map[uint64]uint64{3: 4, 7: 7, 11: 12} {
+			w, _ := spanned(t)
+			check(t, lose(w.a.path(0, fileName(filesJobs, first)), w.a.path(0, logName(first))))
+			got, err := w.a.Job(fmt.Append(nil, "\x00job-", batch%10))
+			if err != nil || !slices.ContainsFunc(got, func(b Batches) bool { return b.First <= batch && batch <= b.Last }) {
+				t.Errorf("without %s, the id of batch %d is in %v, %v", name, batch, got, err)
+			}
+		}
+	}
+}
+
 func TestRotationDropsOnlyWhatIsBeyondItsLimits(t *testing.T) {
 	w, l := spanned(t)
 	// As if the last batch were from now.
@@ -144,9 +161,11 @@ func TestASearchGoesOnPastATableThatRotationTakes(t *testing.T) {
 	if got, err := w.a.Job([]byte("\x00job-3")); err != nil || !slices.Equal(got, []Batches{{11, 14}}) {
 		t.Errorf("it is in %v, %v", got, err)
 	}
-	check(t, os.Symlink("gone", w.a.path(0, fileName(filesJobs, 13))))
-	if _, err := w.a.Job([]byte("\x00job-3")); err == nil {
-		t.Error("it passed over a table that rotation has not reached")
+	check(t, os.Remove(w.a.path(0, fileName(filesJobs, 11))))
+	for id, want := range map[string][]Batches{"job-3": {{11, 14}}, "job": nil} {
+		if got, err := w.a.Job([]byte("\x00" + id)); err != nil || !slices.Equal(got, want) {
+			t.Errorf("without a table that rotation has not reached, %s is in %v, %v", id, got, err)
+		}
 	}
 }
 
