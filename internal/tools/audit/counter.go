@@ -247,7 +247,13 @@ func (c *Counter) replay(ctx context.Context, period service.Range, from seed, k
 
 // replayDue replays a period that is over by the keeper's clock. A replay takes an outage for clocks that have jumped and may yet
 // be put back into the period, so it can reach the archive's end in doubt. A second one knows that they were not.
-func (c *Counter) replayDue(ctx context.Context, period service.Range, from func() seed) (*part, error) {
+func (c *Counter) replayDue(ctx context.Context, period service.Range, before *part) (*part, error) {
+	from := func() seed {
+		if before == nil {
+			return seed{links{}, longCalls{}}
+		}
+		return seed{maps.Clone(before.links), before.long.handed()}
+	}
 	p, lastBefore, err := c.replay(ctx, period, from(), nil)
 	if err == nil && !p.final {
 		p, _, err = c.replay(ctx, period, from(), lastBefore)
@@ -256,10 +262,10 @@ func (c *Counter) replayDue(ctx context.Context, period service.Range, from func
 }
 
 // CountHours counts each whole hour that an archive has and that is not counted yet, once its calls have had the time to end.
-// Without Statements it reads the archive's.
-func (c *Counter) CountHours(ctx context.Context, now time.Time) error {
-	period, err := c.due(now)
-	if err != nil || period.Len() == 0 {
+// An hour that fails holds up no other. Without Statements it reads the archive's.
+func (c *Counter) CountHours(ctx context.Context, now time.Time) (failed error) {
+	pieces, err := c.duePieces(now)
+	if err != nil || !slices.ContainsFunc(pieces, func(p piece) bool { return p.part == nil }) {
 		return err
 	}
 	if c.Statements == nil {
@@ -267,43 +273,49 @@ func (c *Counter) CountHours(ctx context.Context, now time.Time) error {
 			return err
 		}
 	}
-	// The hours before are all counted, and the last of them has the links and the open calls.
-	saved, err := c.kept().periods()
-	if err != nil {
-		return err
-	}
-	var pieces []piece
-	if len(saved) > 0 {
-		last := slices.MaxFunc(saved, func(a, b service.Range) int { return cmp.Compare(a.To, b.To) })
-		p, err := c.kept().load(last, true)
+	// One piece at a time has its seed from the start: the links and the open calls of the one before, if that is known.
+	var before *part
+	for i, p := range pieces {
+		switch {
+		case p.part == nil:
+			if before, err = c.replayDue(ctx, p.Range, before); err == nil && !before.final {
+				return failed
+			} else if err == nil {
+				err = c.kept().save(before)
+			}
+		case i+1 < len(pieces) && pieces[i+1].part == nil:
+			before, err = c.kept().load(p.Range, true)
+		default:
+			continue
+		}
 		if err != nil {
-			return err
-		}
-		pieces, period.From = []piece{{Range: last, part: p}}, last.From
-	}
-	// One piece at a time has its seed from the start, and leaves no hour out if it is stopped.
-	if pieces, err = c.fill(pieces, period); err != nil {
-		return err
-	}
-	for i := range pieces {
-		if p := &pieces[i]; p.part == nil {
-			from := func() seed {
-				if i == 0 {
-					return seed{links{}, longCalls{}}
-				}
-				return seed{maps.Clone(pieces[i-1].links), pieces[i-1].long.handed()}
-			}
-			if p.part, err = c.replayDue(ctx, p.Range, from); err != nil || !p.final {
-				return err
-			} else if err := c.kept().save(p.part); err != nil {
-				return err
+			if before, failed = nil, errors.Join(failed, err); ctx.Err() != nil {
+				break
 			}
 		}
 	}
-	return nil
+	return failed
 }
 
-// due returns the whole hours after the last that is counted, that every shard's log has passed by more than maxOverrun.
+// duePieces returns the hours that are due, in order. Those that are counted have an empty part.
+func (c *Counter) duePieces(now time.Time) (pieces []piece, _ error) {
+	period, err := c.due(now)
+	if err != nil || period.Len() == 0 {
+		return nil, err
+	}
+	saved, err := c.kept().periods()
+	if err != nil {
+		return nil, err
+	}
+	for _, counted := range saved {
+		if counted.To >= period.From && counted.From < period.To {
+			pieces = append(pieces, piece{Range: counted, part: new(part)})
+		}
+	}
+	return c.fill(pieces, period)
+}
+
+// due returns the whole hours that every shard's log has passed by more than maxOverrun.
 func (c *Counter) due(now time.Time) (period service.Range, _ error) {
 	period = service.Range{From: service.LastSecond, To: now.Unix()} // a later hour is that of fast clocks
 	for shard := range uint16(len(c.Archive.File().Shards)) {
@@ -314,11 +326,7 @@ func (c *Counter) due(now time.Time) (period service.Range, _ error) {
 		period.From, period.To = min(period.From, spans[0].From.Unix()), min(period.To, spans[len(spans)-1].To.Unix()-c.hour()/5)
 	}
 	period.From, period.To = period.From/c.hour()*c.hour(), period.To/c.hour()*c.hour()
-	saved, err := c.kept().periods()
-	for _, counted := range saved {
-		period.From = max(period.From, counted.To)
-	}
-	return period, err
+	return period, nil
 }
 
 // KeepCounting calls CountHours until ctx ends. A failure is tried again after an hour, and costs a claim only time.
