@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
+	"github.com/lockledger/lockledger/internal/host/runmarks"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/exhibit"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
@@ -47,15 +48,19 @@ func (c *auditCommand) job(ctx context.Context, file *cluster.File, member *clus
 	}
 	result := struct {
 		*exhibit.Job
+		MayHaveRun  bool               `json:"may_have_run,omitempty"`
 		Ticketless  []audit.Ticketless `json:"ticketless,omitempty"`
 		Undated     []audit.Undated    `json:"undated,omitempty"`
 		Gaps        []audit.Gap        `json:"gaps,omitempty"`
 		Stalled     bool               `json:"stalled,omitempty"`
 		ArchiveEnds uint64             `json:"archive_ends,omitempty"`
 		Forged      *follow.Fault      `json:"forged,omitempty"`
-	}{job, made.Ticketless, made.Undated, made.Gaps, made.Stalled, made.ArchiveEnds, made.Forged}
+	}{job, made.MayHaveRun, made.Ticketless, made.Undated, made.Gaps, made.Stalled, made.ArchiveEnds, made.Forged}
 	err = c.report(result, func() {
 		printJob(job, made.Ticketless)
+		if made.MayHaveRun {
+			fmt.Fprintf(stdout, "A run had started the job before it was called off, so it may have been done. An exhibit shows that start only for the id %q.\n", runmarks.Name(job.ID, 1))
+		}
 		for _, u := range made.Undated {
 			fmt.Fprintf(stdout, "Batch %d was seen at %s UTC or earlier. Too few witnesses gave their times for it, and an exhibit could prove that bound only by showing values. "+
 				"Ask them without --archive while they still have it.\n", u.Batch, u.NoLaterThan.Format(millisLayout))

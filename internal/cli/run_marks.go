@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 
 	"github.com/lockledger/lockledger"
@@ -125,6 +126,22 @@ func (m *marks) clear(ctx context.Context, relock func() (*lockledger.Grant, err
 			return err
 		}
 	}
+}
+
+// confirmCallOff returns calledOff if no run has started the job. A client of 0.6.0 saved that ending even after a start.
+func (m *marks) confirmCallOff(ctx context.Context, calledOff error) error {
+	g, err := m.take(ctx, 1, m.client.TryAcquire)
+	if g != nil {
+		_ = g.Release(ctx) // it goes back, however that ends
+	}
+	switch {
+	case m.last.Number > 0, errors.Is(err, lockledger.ErrIDReused), errors.Is(err, lockledger.ErrCondition):
+		return exitWith(exitTooOld, fmt.Errorf("%q will not run again, but an earlier run has started it, so it may have been done", m.id))
+	case err == nil, errors.Is(err, lockledger.ErrCalledOff),
+		errors.Is(err, lockledger.ErrBusy), errors.Is(err, lockledger.ErrFull), errors.Is(err, lockledger.ErrFrozen): // only an unused id gets these
+		return calledOff
+	}
+	return err
 }
 
 // release gives up the marks that are held. It does not wait for that.

@@ -50,6 +50,9 @@ func TestAJobThatMayHaveRunWaitsForAPerson(t *testing.T) {
 		{"also after failures", `try false; try false; try "$die"; off`, "ran 1 repeated 1 repeated 137 71"},
 		{"a job that has failed may have paid first", `try false; off; try true`, "ran 1 71 66"},
 		{"one that has never run is just called off", `off; off; try true`, "0 0 67"},
+		// A mark is called off with no look at its own marks, as any id was by 0.6.0.
+		{"0.6.0 has called it off after a start", `ID=$N#run-1 try "$die"; off; ID=$N#run-1 try true`, "ran 137 0 66"},
+		{"0.6.0 has called it off before any", `off; ID=$N#run-1 try true`, "0 67"},
 		{"--again needs an id", `lockledger run --again $N -- echo ran; echo $?`, "2"},
 	} {
 		t.Run(c.name, func(t *testing.T) {

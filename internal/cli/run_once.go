@@ -36,7 +36,9 @@ func (c *runCommand) markStart(ctx context.Context, w *waiter, m *marks) (repeat
 	patiently, stop := c.patiently(ctx)
 	defer stop()
 	for {
-		if m.lock, err = c.awaitTurn(ctx, w, m); err != nil {
+		if m.lock, err = c.awaitTurn(ctx, w, m); errors.Is(err, lockledger.ErrCalledOff) {
+			return false, explain(w.ctx, string(c.Name), m.confirmCallOff(w.ctx, err))
+		} else if err != nil {
 			return false, err
 		}
 		if repeat, err = m.start(w.ctx, patiently, c.Again); c.NoWait || !errors.Is(err, lockledger.ErrBusy) {

@@ -12,4 +12,8 @@
 
 **Ids that 0.6.0 has called off** keep that memo, since an id is written once. So `job`, `Client.Job` and the agent look up the first mark of any job that is called off. If it is a start they give `ErrMayHaveRun`, and no proof. That costs a second lookup for such a job. `e2e/books_test.go` has the case.
 
-**What is left.** For such an id, `history`, `audit`, a proof that was saved earlier and a repeat's `ErrCalledOff` still give the memo. A new `call-off` gives the true answer.
+A repeat of the `run` still exited with 67, and `audit --job` still said only "called off". Both now read the first mark too. The repeat exits with 66, as it does after a call-off by this release, and the audit says that the job may have been done.
+That costs such a repeat one round in the mark's shard. `TestAJobsSearchSaysThatARunHadStartedBeforeItsCallOff` and the rows for 0.6.0 in `cli/run_marks_linux_test.go` show it.
+
+**What is left.** `history --key` lists what one key wrote, and a saved proof shows one write. For such an id that write is a call-off, and neither can show another key's start.
+A Go or agent call with that id still gets `ErrCalledOff`. It is another job than the run's, and that one has not been done.

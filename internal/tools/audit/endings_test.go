@@ -6,6 +6,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/base/codec"
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
+	"github.com/lockledger/lockledger/internal/host/runmarks"
 	"github.com/lockledger/lockledger/internal/protocol/exhibit"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -36,6 +37,21 @@ func TestAnExhibitProvesHowItsJobEnded(t *testing.T) {
 			if _, err := exhibit.Check(s.File, codec.Append(nil, &found.Exhibit)); err == nil {
 				t.Errorf("a job that is %s passes with the memos %x", want, memos)
 			}
+		}
+	}
+}
+
+func TestAJobsSearchSaysThatARunHadStartedBeforeItsCallOff(t *testing.T) {
+	for _, mark := range []wire.Memo{{}, wire.CallOff, wire.Unclear.Done()} {
+		s := newScene(t)
+		if mark != (wire.Memo{}) {
+			s.after(1, s.worker(2).frame(lt.Acquire(1, lock.Exclusive, runmarks.Name(jobName, 1)), lt.Commit(1, string(mark[:]))))
+		}
+		s.after(1, s.client.frame(lt.Acquire(1, lock.Exclusive, jobName), lt.Commit(1, string(wire.CallOff[:]))))
+		kept := newShelf(t, s.Log)
+		kept.add(followtest.Stretch(s.Log, 1, len(s.Batches)))
+		if found, _ := kept.job(nil); found.MayHaveRun != (mark == wire.Unclear.Done()) {
+			t.Errorf("with the mark %x, it may have run: %v", mark, found.MayHaveRun)
 		}
 	}
 }

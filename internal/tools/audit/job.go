@@ -14,6 +14,7 @@ import (
 	"github.com/lockledger/lockledger/internal/base/durable"
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	"github.com/lockledger/lockledger/internal/core/replica"
+	"github.com/lockledger/lockledger/internal/host/runmarks"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/exhibit"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -27,6 +28,8 @@ type Found struct {
 	// Gaps could not be searched, and neither could the end of a log that has Stalled.
 	Gaps    []Gap
 	Stalled bool
+	// MayHaveRun is set if the job was called off though a `run --once` had started it, as a client of 0.6.0 could do.
+	MayHaveRun bool
 	// ArchiveEnds is the last batch that was searched, if the witnesses were not asked for later ones.
 	ArchiveEnds uint64
 	// Forged is the first batch in the search with a false signature on a frame.
@@ -58,7 +61,26 @@ type Gap struct {
 }
 
 // Job makes the exhibit of the job with a Once id. It needs an archive, a member or both.
-func Job(ctx context.Context, file *cluster.File, member *cluster.Member, kept *archive.Archive, id string) (_ *Found, err error) {
+func Job(ctx context.Context, file *cluster.File, member *cluster.Member, kept *archive.Archive, id string) (*Found, error) {
+	f, err := findJob(ctx, file, member, kept, id)
+	if err != nil {
+		return nil, err
+	} else if len(f.Parts)+len(f.Ticketless) == 0 {
+		return nil, f.absent(id, file.ShardOf(f.Job))
+	} else if !slices.ContainsFunc(f.Memos, isCallOff) {
+		return f, nil
+	}
+	mark, err := findJob(ctx, file, member, kept, runmarks.Name(id, 1))
+	if err != nil {
+		return nil, err
+	}
+	f.MayHaveRun = slices.ContainsFunc(mark.Memos, func(memo []byte) bool { return !isCallOff(memo) })
+	return f, nil
+}
+
+func isCallOff(memo []byte) bool { return wire.ReadMemo(memo).Ending() == wire.JobCalledOff }
+
+func findJob(ctx context.Context, file *cluster.File, member *cluster.Member, kept *archive.Archive, id string) (_ *Found, err error) {
 	name := []byte(wire.OncePrefix + id)
 	if id == "" || len(name) > wire.MaxName {
 		return nil, fmt.Errorf("a Once id has 1 to %d bytes", wire.MaxName-1)
@@ -116,9 +138,7 @@ func Job(ctx context.Context, file *cluster.File, member *cluster.Member, kept *
 			f.ArchiveEnds = max(f.ArchiveEnds, run.Last)
 		}
 	}
-	if f.Gaps = gaps(searched); len(f.Parts)+len(f.Ticketless) == 0 {
-		return nil, f.absent(id, shard)
-	}
+	f.Gaps = gaps(searched)
 	return &f.Found, nil
 }
 
