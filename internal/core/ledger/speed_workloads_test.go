@@ -30,10 +30,14 @@ type workload struct {
 	Records, Workers, Clients int
 	Value                     int `json:"value_bytes"`
 	MaxValue                  int `json:"max_value_bytes"`
-	Keys                      struct{ Zipf float64 }
-	Mix                       struct{ Transfer float64 }
-	Width                     struct{ Read, Transfer int } `json:"records_per_job"`
-	Once                      bool
+	Keys                      struct {
+		Zipf       float64
+		HotRecords int     `json:"hot_records"`
+		HotShare   float64 `json:"hot_share"`
+	}
+	Mix   struct{ Transfer float64 }
+	Width struct{ Read, Transfer int } `json:"records_per_job"`
+	Once  bool
 }
 
 // workers is traffic whose jobs meet, wait for their grants, and only then end.
@@ -87,6 +91,9 @@ func (w *workers) newJob() *working {
 	j, width, flat := &working{job: job{mode: lock.Shared, session: w.random.IntN(w.Clients)}}, cmp.Or(w.Width.Read, 1), 1-w.Keys.Zipf
 	if w.random.Float64() < w.Mix.Transfer {
 		j.mode, width = lock.Exclusive, cmp.Or(w.Width.Transfer, 2)
+	}
+	if w.Keys.HotShare > 0 && w.random.Float64() < w.Keys.HotShare {
+		j.keys = append(j.keys, w.random.IntN(w.Keys.HotRecords))
 	}
 	for len(j.keys) < width {
 		rank := math.Pow(1+w.random.Float64()*(math.Pow(float64(w.Records), flat)-1), 1/flat)
@@ -170,7 +177,7 @@ func (w *workers) hear(b *testing.B, r *ledger.Result) (grants int) {
 
 // BenchmarkWorkloads' operation is a grant with its end, at a witness. The clients' work between batches is not timed, and cools the caches as a node's does.
 func BenchmarkWorkloads(b *testing.B) {
-	for _, name := range []string{"harborline", "once", "half-transfers", "only-writes", "warm-records", "many-records", "netting", "uneven-values", "many-clients"} {
+	for _, name := range []string{"harborline", "once", "half-transfers", "only-writes", "warm-records", "standing-queues", "many-records", "netting", "uneven-values", "many-clients"} {
 		b.Run(name, func(b *testing.B) {
 			w := newWorkers(b, name)
 			b.Run("replay", func(b *testing.B) {
