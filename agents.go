@@ -73,7 +73,8 @@ const longestHold = time.Minute
 // takeThrough is take for a client that has agents.
 func (g *Grant) takeThrough(ctx context.Context) error {
 	c := g.client
-	how := stream.Call{Kind: stream.Acquire, Options: c.asked, Locks: g.locks()}
+	r, how := c.newCall(stream.Acquire)
+	how.Locks = g.locks()
 	how.HoldMs, how.MaxAgeMs = uint32(min(c.lease, longestHold).Milliseconds()), math.MaxInt64
 	if c.lease != defaultLease {
 		how.LeaseMs = uint32(c.lease.Milliseconds())
@@ -86,7 +87,20 @@ func (g *Grant) takeThrough(ctx context.Context) error {
 			how.Flags |= stream.Repeatable
 		}
 	}
-	return g.askAgent(ctx, how, nil)
+	return g.askAgent(ctx, r, how)
+}
+
+func (c *Client) newCall(kind stream.Kind) (*through.Request, *stream.Call) {
+	r, how := c.agents.New()
+	how.Kind, how.Options = kind, c.asked
+	return r, how
+}
+
+// readThrough is read or peek for a client that has agents.
+func (g *Grant) readThrough(ctx context.Context, flags stream.Option) error {
+	r, how := g.client.newCall(stream.Get)
+	how.Locks, how.Flags = g.locks(), how.Flags|flags
+	return g.askAgent(ctx, r, how)
 }
 
 func (g *Grant) locks() []stream.Lock {
@@ -100,11 +114,12 @@ func (g *Grant) locks() []stream.Lock {
 
 // runThrough is run for a client that has agents. The agent gets the caller's own steps, and makes the same plan of them.
 func (a *applying) runThrough(ctx context.Context) error {
-	how := stream.Call{Kind: stream.Apply, Options: a.grant.client.asked, Changes: a.changes}
+	r, how := a.grant.client.newCall(stream.Apply)
+	r.Plan, how.Changes = &a.job.Plan, a.changes
 	if how.Turn = a.job.Plan.Turn; len(how.Changes) == 0 {
 		how.Kind, how.Label = stream.CallOff, ""
 	}
-	if err := a.grant.askAgent(ctx, how, &a.job.Plan); err != nil {
+	if err := a.grant.askAgent(ctx, r, how); err != nil {
 		return err
 	}
 	a.job.Result = a.grant.through().Result
@@ -140,7 +155,7 @@ func (k *Change) onStream() stream.Change {
 }
 
 // askAgent makes the grant's request through an agent, and takes its records from the proof.
-func (g *Grant) askAgent(ctx context.Context, how stream.Call, plan *wire.Plan) error {
+func (g *Grant) askAgent(ctx context.Context, r *through.Request, how *stream.Call) error {
 	c, request := g.client, &g.request
 	if err := c.mayClaim(g.claims()); err != nil {
 		return err
@@ -158,8 +173,8 @@ func (g *Grant) askAgent(ctx context.Context, how stream.Call, plan *wire.Plan) 
 			return err
 		}
 	}
-	op := wire.Op{Verb: request.Op.Verb, Claims: g.claims(), Plan: plan}
-	if op.Verb == wire.Peek {
+	op := &r.Op
+	if op.Verb, op.Claims = request.Op.Verb, g.claims(); op.Verb == wire.Peek {
 		op.Name = op.Claims[0].Name
 	} else if request.IDs != nil {
 		op.Job = request.IDs.Job
@@ -167,14 +182,14 @@ func (g *Grant) askAgent(ctx context.Context, how stream.Call, plan *wire.Plan) 
 			op.Terms, how.IDs = append(op.Terms, id.Terms), append(how.IDs, stream.ID{Name: string(wire.UserName(id.Name)), Issued: id.Issued})
 		}
 	}
-	r, answer, err := c.agents.Do(ctx, how, op, request.RunBy, (*watcher)(g).Lost)
+	r, answer, err := r.Do(ctx, request.RunBy, (*watcher)(g))
 	if err != nil {
 		return withCause(ctx, err)
 	} else if request.Watcher = (&relayed{(*watcher)(g), r}); answer != wire.Done {
 		return session.Refusal(op.Verb, answer, r.About)
 	}
-	for _, t := range r.Tickets {
-		request.Records = append(request.Records, session.RecordOf(&t.Grant.Item))
+	for i := range r.Tickets {
+		request.Records = append(request.Records, session.RecordOf(&r.Tickets[i].Grant.Item))
 	}
 	g.granted = true
 	return nil
@@ -186,15 +201,16 @@ func (g *Grant) commitThrough(ctx context.Context, lost bool) error {
 		return err
 	}
 	d, claims := g.draft, g.claims()
-	how := stream.Call{Kind: [...]stream.Kind{saveWrites: stream.Commit, markDone: stream.MarkDone, markFailed: stream.MarkFailed}[d.intent]}
+	kind := [...]stream.Kind{saveWrites: stream.Commit, markDone: stream.MarkDone, markFailed: stream.MarkFailed}[d.intent]
+	changes := make([]stream.Change, 0, len(d.asked))
 	for _, w := range d.asked {
 		change := stream.Change{Name: string(claims[w.Claim].Name), Value: w.Value}
 		if !w.Delete && w.Value == nil {
 			change.Value = []byte{}
 		}
-		how.Changes = append(how.Changes, change)
+		changes = append(changes, change)
 	}
-	answer, err := g.through().Commit(ctx, how, d.writes, d.outside)
+	answer, err := g.through().Commit(ctx, kind, changes, d.writes, d.outside)
 	switch {
 	case answer == wire.Full && d.outside && g.through().Saved(g.request.IDs.Failure(claims)):
 		err = session.ErrFailedForRoom

@@ -7,7 +7,6 @@ import (
 
 	"github.com/lockledger/lockledger/internal/host/echoed"
 	"github.com/lockledger/lockledger/internal/host/patient"
-	"github.com/lockledger/lockledger/internal/protocol/stream"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
@@ -40,7 +39,7 @@ func (c *Client) Read(ctx context.Context, names ...string) (*Result, error) {
 
 func (g *Grant) read(ctx context.Context) error {
 	if g.client.agents != nil {
-		return g.askAgent(ctx, stream.Call{Kind: stream.Get, Options: g.client.asked, Locks: g.locks()}, nil)
+		return g.readThrough(ctx, 0)
 	}
 	g.request.Trail = echoed.Of(ctx)
 	if err := g.start(ctx, nil); err != nil {

@@ -37,9 +37,7 @@ const firstPeekPause, longestPeekPause = time.Millisecond, 100 * time.Millisecon
 func (g *Grant) peek(ctx context.Context) error {
 	c, name := g.client, g.claims()[0].Name
 	if c.agents != nil {
-		how := stream.Call{Kind: stream.Get, Options: c.asked, Locks: g.locks()}
-		how.Flags |= stream.Peek
-		err := g.askAgent(ctx, how, nil)
+		err := g.readThrough(ctx, stream.Peek)
 		if err == nil {
 			g.saw(&question{sight: g.through().Sight})
 		}

@@ -1,6 +1,8 @@
 package sig
 
 import (
+	"sync"
+
 	fp "github.com/cloudflare/circl/math/fp25519"
 )
 
@@ -210,11 +212,19 @@ func (e *equation) appendTerms(terms []term) []term {
 	return e.key.appendTerms(baseTable().appendTerms(terms, &e.s, 0), &e.k, 1)
 }
 
+// turnRoom is kept off the stack, since thousands of goroutines may each check a certificate now and then.
+type turnRoom struct {
+	terms   [2 * maxRows]term
+	addends [2 * maxRows]addend
+}
+
+var turnRooms = sync.Pool{New: func() any { return new(turnRoom) }}
+
 func sumInTurn(sums []point, equations []equation) {
-	var terms [2 * maxRows]term
-	var addends [len(terms)]addend
+	room := turnRooms.Get().(*turnRoom) //nolint:forcetypeassert // New makes them
+	defer turnRooms.Put(room)
 	for i := range equations {
-		terms := equations[i].appendTerms(terms[:0])
+		terms, addends := equations[i].appendTerms(room.terms[:0]), &room.addends
 		for n, t := range terms { // fetched first, they wait for memory together
 			addends[n] = *t.addend
 		}

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/lockledger/lockledger/internal/host/crew"
 	"github.com/lockledger/lockledger/internal/host/eager"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/stream"
@@ -34,7 +35,12 @@ type Link struct {
 	done     chan struct{}
 	maxCalls int
 	eager    *eager.Socket // if it is set, a write never waits
+	polled   bool          // the process has many links
 	heard    atomic.Bool
+
+	// These are the reader's.
+	in     stream.Reader
+	answer stream.Answer
 
 	mu        sync.Mutex
 	last      uint32
@@ -42,7 +48,8 @@ type Link struct {
 	out       []byte
 	spare     []byte
 	writing   bool // to the socket, without the mutex
-	hasWriter bool // a goroutine has been started for out
+	hasWriter bool // a writer has been started for out
+	holdAcks  bool // out ends with a lone job's Acquire, whose release can acknowledge the grant
 	closing   bool // once all is written
 	err       error
 }
@@ -58,10 +65,13 @@ type awaited struct {
 // Open greets the agent at the other end of conn. It closes conn if that fails.
 func Open(ctx context.Context, conn net.Conn, token string) (*Link, error) {
 	l := &Link{conn: conn, stopping: make(chan struct{}), done: make(chan struct{}), open: map[uint32]awaited{}}
+	l.in = stream.Reader{From: conn, Max: maxAnswer}
 	if t, is := conn.(*tls.Conn); is {
 		l.eager, _ = t.NetConn().(*eager.Socket)
 	}
-	go l.read()
+	if l.polled = l.eager != nil && links.add(l); !l.polled {
+		go l.read()
+	}
 	defer context.AfterFunc(ctx, func() { l.fail(context.Cause(ctx)) })()
 	answer, _, err := l.Ask(context.Background(), &stream.Call{Kind: stream.Hello, Version: stream.Version, Text: token, Program: cluster.ThisProgram})
 	if err != nil {
@@ -158,21 +168,27 @@ func (l *Link) Drop(grant uint32) {
 // queue lets go of the mutex for a while.
 func (l *Link) queue(call *stream.Call) {
 	l.out = call.Append(l.out)
+	lone := l.eager != nil && len(l.open) <= 2 && !l.hasWriter
+	l.holdAcks = lone && call.Kind == stream.Acquire
 	// A worker with one job has nothing to gather, and saves waking a thread. A renewal waits for no goroutine, which new calls could keep from a core.
-	if l.eager != nil && !l.writing && (call.Kind == stream.Renew || len(l.open) <= 2 && !l.hasWriter) {
-		if call.Kind == stream.Acquire {
-			l.eager.HoldAcks()
-		}
+	if l.eager != nil && !l.writing && (call.Kind == stream.Renew || lone && !l.polled) {
 		l.writeLot()
 	}
-	if !l.hasWriter && !l.writing && (len(l.out) > 0 || l.closing) {
-		l.hasWriter = true
-		go l.write()
+	if l.hasWriter || l.writing || len(l.out) == 0 && !l.closing {
+		return
+	}
+	if l.hasWriter = true; l.polled {
+		crew.Do((*writer)(l))
+	} else {
+		go (*writer)(l).Run()
 	}
 }
 
-// write sends all that is queued in one piece, until nothing is. If another is writing, that one sees to the rest.
-func (l *Link) write() {
+type writer Link
+
+// Run sends all that is queued in one piece, until nothing is. If another is writing, that one sees to the rest.
+func (w *writer) Run() {
+	l := (*Link)(w)
 	l.mu.Lock()
 	for len(l.out) > 0 && !l.writing {
 		l.writeLot()
@@ -185,9 +201,11 @@ func (l *Link) write() {
 }
 
 func (l *Link) writeLot() {
-	lot := l.out
-	l.out, l.spare, l.writing = l.spare[:0], nil, true
-	l.mu.Unlock()
+	lot, holdAcks := l.out, l.holdAcks
+	l.out, l.spare, l.writing, l.holdAcks = l.spare[:0], nil, true, false
+	if l.mu.Unlock(); holdAcks {
+		l.eager.HoldAcks()
+	}
 	if _, err := l.conn.Write(lot); err != nil {
 		l.fail(err)
 	}
@@ -197,19 +215,21 @@ func (l *Link) writeLot() {
 	}
 }
 
-func (l *Link) read() {
-	in, answer := stream.Reader{From: l.conn, Max: maxAnswer}, new(stream.Answer)
+// read takes answers until the stream ends, which it reports. On a socket that is polled it also returns when no more have come.
+func (l *Link) read() (over bool) {
 	for {
-		m, err := in.Next()
+		m, err := l.in.Next()
 		if m != nil {
-			err = l.receive(m, answer)
+			err = l.receive(m, &l.answer)
 		} else if err == nil {
-			err = in.Fill()
+			if err = l.in.Fill(); err == eager.ErrLater { //nolint:errorlint // TLS passes it on as it is
+				return false
+			}
 			l.heard.Store(true)
 		}
 		if err != nil {
 			l.end(err)
-			return
+			return true
 		}
 	}
 }
@@ -226,6 +246,9 @@ func (l *Link) end(why error) {
 		} else {
 			entry.to.Answered(nil, err)
 		}
+	}
+	if l.eager != nil {
+		links.remove()
 	}
 	close(l.done)
 }

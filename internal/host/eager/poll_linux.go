@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"os"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -20,13 +19,13 @@ const (
 	beat = 400 * time.Microsecond
 	// One goroutine reads up to this many sockets in a row, which takes about a beat.
 	socketsInRow = 32
-	// An idle poller looks this often whether it is to end.
-	idleMs = 500
 )
 
 // Poller reads many quiet sockets, which then need no goroutines.
 type Poller struct {
 	alarm *nap.Alarm
+	// idle is an epoll set that watches the other only while that has nothing. So the poller waits in Go's, which no message wakes during a beat.
+	idle *os.File
 
 	mu      sync.Mutex
 	set     int // of epoll, or -1 once that is closed
@@ -39,12 +38,20 @@ func NewPoller(ctx context.Context) (*Poller, error) {
 	if err != nil {
 		return nil, os.NewSyscallError("epoll_create1", err)
 	}
-	alarm, err := nap.NewAlarm()
+	idle, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
-		return nil, errors.Join(err, unix.Close(set))
+		return nil, errors.Join(os.NewSyscallError("epoll_create1", err), unix.Close(set))
 	}
-	p := &Poller{alarm: alarm, set: set, sockets: map[int32]*polled{}}
-	go p.run(ctx, set)
+	_ = unix.SetNonblock(idle, true) // it fails only for a closed descriptor
+	p := &Poller{idle: os.NewFile(uintptr(idle), "epoll"), set: set, sockets: map[int32]*polled{}}
+	if err = os.NewSyscallError("epoll_ctl", unix.EpollCtl(idle, unix.EPOLL_CTL_ADD, set, new(unix.EpollEvent))); err == nil {
+		p.alarm, err = nap.NewAlarm()
+	}
+	if err != nil {
+		return nil, errors.Join(err, unix.Close(set), p.idle.Close())
+	}
+	context.AfterFunc(ctx, func() { p.idle.Close() })
+	go p.run(set)
 	return p, nil
 }
 
@@ -91,19 +98,28 @@ func (p *Poller) remove(fd int) {
 	_ = unix.EpollCtl(p.set, unix.EPOLL_CTL_DEL, fd, nil) // it fails only once the poller has ended
 }
 
-func (p *Poller) run(ctx context.Context, set int) {
+func (p *Poller) run(set int) {
 	defer p.end()
-	events := make([]unix.EpollEvent, 32*socketsInRow)
-	var lot []*polled
-	for waitMs := 0; ctx.Err() == nil; {
-		n, _ := unix.EpollWait(set, events, waitMs) // only a signal makes it fail
-		if n <= 0 {
-			runtime.Gosched() // the wait keeps its thread, and with it what the readers have made ready
-			waitMs = idleMs
-			continue
+	var (
+		events = make([]unix.EpollEvent, 32*socketsInRow)
+		n      int
+		waits  bool
+		lot    []*polled
+	)
+	look := func(idle uintptr) bool {
+		n, _ = unix.EpollWait(set, events, 0) // with no time-out it cannot be interrupted
+		if waits != (n <= 0) {
+			var wanted unix.EpollEvent
+			if waits = !waits; waits {
+				wanted.Events = unix.EPOLLIN
+			}
+			_ = unix.EpollCtl(int(idle), unix.EPOLL_CTL_MOD, set, &wanted) // both are open
 		}
+		return !waits
+	}
+	for idle, _ := p.idle.SyscallConn(); idle.Read(look) == nil; {
 		began := time.Now()
-		lot, waitMs = p.noticed(events[:n], lot[:0]), 0
+		lot = p.noticed(events[:n], lot[:0])
 		own := lot
 		for ; len(own) > socketsInRow; own = own[socketsInRow:] {
 			go serveAll(slices.Clone(own[:socketsInRow]))

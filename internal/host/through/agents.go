@@ -54,7 +54,7 @@ type Agents struct {
 	end         context.CancelFunc
 	current     atomic.Pointer[conn]
 	sessions    []atomic.Uint64                     // the short id of the last that has answered in each shard
-	checked     atomic.Pointer[verify.Certificates] // nil until two calls have been under way at once
+	checked     atomic.Pointer[verify.Certificates] // nil until it or its key has had a use for them
 	certificate certificate
 	following   *semaphore.Weighted // lets one call fetch a hand-over for all that need it
 
@@ -74,6 +74,7 @@ func Open(ctx context.Context, config Config) (*Agents, error) {
 	rand.Shuffle(len(a.Addresses), func(i, j int) { a.Addresses[i], a.Addresses[j] = a.Addresses[j], a.Addresses[i] })
 	a.open, a.end = context.WithCancel(context.Background())
 	a.certificate.member = a.Member
+	a.checked.Store(keys.join(a.Member.Credential.Key))
 	if _, err := a.conn(ctx); err != nil {
 		a.Close(0)
 		return nil, err
@@ -248,6 +249,7 @@ func (a *Agents) Session(shard uint16) wire.ShortID { return wire.ShortID(a.sess
 // Close releases every grant and gives up every call but the writes. It waits so long for their answers.
 func (a *Agents) Close(within time.Duration) {
 	a.certificate.stop()
+	keys.leave(a.Member.Credential.Key)
 	a.mu.Lock()
 	a.end()
 	var conns []*conn

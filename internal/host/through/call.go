@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/host/agentlink"
+	"github.com/lockledger/lockledger/internal/host/crew"
 	"github.com/lockledger/lockledger/internal/host/shell"
 	"github.com/lockledger/lockledger/internal/protocol/stream"
 	"github.com/lockledger/lockledger/internal/protocol/verify"
@@ -26,6 +27,9 @@ var errMoved = errors.New("the agent takes no more calls")
 // A call that is given up waits this long for its answer, which may still prove how it has ended.
 const lastWordWithin = 100 * time.Millisecond
 
+// A longer proof is checked by its caller, so that it holds up no other.
+const shortProof = 16 << 10
+
 // call is one on a stream. That of an Acquire goes on as its grant.
 type call struct {
 	stream.Call
@@ -35,14 +39,17 @@ type call struct {
 	answered chan struct{}
 	answer   stream.Answer // once it is answered,
 	err      error         // or the stream has ended
+	verdict  verdict
 
 	mu       sync.Mutex
 	sent     bool
+	arrived  bool // it has its answer, and answered is closed once that has been checked
+	awaited  bool // its caller waits for the answer, and leaves the request to whoever checks that
 	granted  bool // the agent has a grant for it
 	unwanted bool // any grant is to be released
 	ending   bool // the call that ends that has been sent
 	gone     bool // the grant is lost
-	onLoss   func()
+	holder   Holder
 	renewal  *time.Timer
 }
 
@@ -150,14 +157,39 @@ func (k *call) Answered(a *stream.Answer, err error) {
 	}
 	granted := err == nil && a.Failure == nil && k.Kind == stream.Acquire
 	k.mu.Lock()
-	k.granted = granted
-	unwanted := k.unwanted
+	k.granted, k.arrived = granted, true
+	unwanted, judges := k.unwanted, k.awaited && err == nil && len(k.answer.Proof) <= shortProof
 	k.mu.Unlock()
-	if close(k.answered); !granted {
+	switch {
+	case !judges:
+		close(k.answered)
+	case k.conn.waiting.Load() == 0: // no other call waits for the reader
+		k.Run()
+	default:
+		crew.Do(k)
+	}
+	if !granted {
 		k.conn.ended(k)
 	} else if unwanted {
 		k.giveUp()
 	}
+}
+
+// Run checks the answer for a caller that waits for it.
+func (k *call) Run() {
+	k.judge()
+	close(k.answered)
+}
+
+// withdraw is for a caller that waits no longer. It is false if the answer has come after all.
+func (k *call) withdraw() bool {
+	k.mu.Lock()
+	arrived := k.arrived
+	k.awaited = false
+	if k.mu.Unlock(); arrived {
+		<-k.answered
+	}
+	return !arrived
 }
 
 // Lost implements agentlink.Receiver.
@@ -169,10 +201,10 @@ func (k *call) Lost() {
 func (k *call) lose() {
 	k.mu.Lock()
 	k.gone = true
-	tell := k.onLoss
+	holder := k.holder
 	k.mu.Unlock()
-	if tell != nil {
-		tell()
+	if holder != nil {
+		holder.Lost()
 	}
 }
 
@@ -190,12 +222,12 @@ func (k *call) over() {
 func (k *call) giveUp() {
 	k.mu.Lock()
 	k.unwanted = true
-	sent, granted := k.sent, k.granted
+	cancels, granted := k.sent && !k.arrived, k.granted
 	k.mu.Unlock()
 	if granted {
 		k.lose()
-		k.end(stream.Call{Kind: stream.Release})
-	} else if sent && !closed(k.answered) {
+		k.release()
+	} else if cancels {
 		k.conn.link.Cancel(k.Number)
 	}
 }
@@ -217,14 +249,15 @@ func (k *call) drop() {
 	}
 }
 
-// end sends the call that ends a grant. It is nil if there is no grant to end.
-func (k *call) end(how stream.Call) *call {
+func (k *call) release() *call { return k.end(&call{Call: stream.Call{Kind: stream.Release}}) }
+
+// end sends the call that ends a grant, and returns it. That is nil if there is no grant to end.
+func (k *call) end(ending *call) *call {
 	if !k.mayEnd() {
 		return nil
 	}
 	defer k.over() // afterwards, or a stream that is closing would be idle in between
-	how.Grant = k.Number
-	if ending := (&call{Call: how}); k.conn.send(context.Background(), ending) == nil {
+	if ending.Grant = k.Number; k.conn.send(context.Background(), ending) == nil {
 		return ending
 	}
 	return nil
@@ -246,7 +279,7 @@ func (k *call) wait(ctx context.Context, cancels bool) error {
 		}
 		return k.err
 	case <-left:
-		if closed(k.answered) {
+		if !k.withdraw() {
 			return k.err
 		}
 		if cancels {
@@ -256,6 +289,7 @@ func (k *call) wait(ctx context.Context, cancels bool) error {
 	case <-ctx.Done():
 	}
 	if !cancels {
+		k.withdraw()
 		return new(Interrupted)
 	}
 	k.giveUp()
@@ -263,6 +297,9 @@ func (k *call) wait(ctx context.Context, cancels bool) error {
 	case <-k.answered:
 		return k.err
 	case <-time.After(lastWordWithin):
-		return new(Interrupted)
 	}
+	if !k.withdraw() {
+		return k.err
+	}
+	return new(Interrupted)
 }

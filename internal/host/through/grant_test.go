@@ -59,7 +59,7 @@ func TestRenewalsPassNewCallsAndWaitForNoAnswer(t *testing.T) {
 	for c.door.unsent.Load() < calls-usualWindow {
 		runtime.Gosched()
 	}
-	r, now := &Request{agents: c.agents, call: &call{conn: c, granted: true}}, shell.Now()
+	r, now := &Request{agents: c.agents, call: call{conn: c, granted: true}}, shell.Now()
 	r.promised(now, now, uint32(time.Hour.Milliseconds()))
 	defer r.call.mayEnd()
 	sent := map[stream.Kind]int{}

@@ -29,7 +29,23 @@ type Request struct {
 	renewing atomic.Bool   // a renewal has been sent since the last promise
 	runBy    time.Duration // as in session.Request
 	agents   *Agents
-	call     *call
+	call     call
+}
+
+// New returns a request for its caller to fill in: the call that it is given, and the log's form of that in Op.
+// Both are large, and copies of them would double each caller's stack. See journal/workers-stacks.md.
+func (a *Agents) New() (*Request, *stream.Call) {
+	r := &Request{agents: a}
+	return r, &r.call.Call
+}
+
+// again returns a request that asks the same.
+//
+//go:noinline
+func (r *Request) again() *Request {
+	next, how := r.agents.New()
+	next.Op, next.runBy, *how = r.Op, r.runBy, r.call.Call
+	return next
 }
 
 // A call that has moved so often, with ever longer pauses, has waited for about as long as a session would.
@@ -38,17 +54,24 @@ const maxMoves = 32
 // errLie is for an answer that fails its checks.
 var errLie = errors.New("has given a false answer")
 
-// Do makes a call, of which op is the log's form, and returns Done or a refusal that has been proved. One that writes is
-// sent only once. Any other moves on to the next agent if its own fails or lies. Lost may be called at any time for an Acquire.
+// Do makes a call, and returns Done or a refusal that has been proved, with the request that has the proof. One that writes is
+// sent only once. Any other moves on to the next agent if its own fails or lies. An Acquire's holder may be told of a loss at any time.
 // The call is given up at runBy, unless that is zero.
-func (a *Agents) Do(ctx context.Context, how stream.Call, op wire.Op, runBy time.Duration, lost func()) (*Request, wire.Answer, error) {
-	if runBy == 0 {
-		return a.do(ctx, how, op, 0, lost)
+func (r *Request) Do(ctx context.Context, runBy time.Duration, holder Holder) (*Request, wire.Answer, error) {
+	if r.runBy = runBy; runBy == 0 {
+		return r.do(ctx, holder)
 	}
+	return r.doInTime(ctx, holder)
+}
+
+// Holder has a grant.
+type Holder interface{ Lost() }
+
+func (r *Request) doInTime(ctx context.Context, holder Holder) (*Request, wire.Answer, error) {
 	inTime, cancel := context.WithCancel(ctx) // a deadline would change how long the call waits in an outage
 	defer cancel()
-	defer time.AfterFunc(runBy-shell.Now(), cancel).Stop()
-	r, answer, err := a.do(inTime, how, op, runBy, lost)
+	defer time.AfterFunc(r.runBy-shell.Now(), cancel).Stop()
+	r, answer, err := r.do(inTime, holder)
 	if err == nil || inTime.Err() == nil || ctx.Err() != nil {
 		return r, answer, err
 	} else if errors.Is(err, session.ErrUnknownOutcome) {
@@ -60,14 +83,13 @@ func (a *Agents) Do(ctx context.Context, how stream.Call, op wire.Op, runBy time
 // errMaybeOwn is for a try that has moved. An agent that has failed keeps what it had granted for a while.
 var errMaybeOwn = fmt.Errorf("%w: the call has moved to another agent, and its first attempt may still hold the records", session.ErrUnavailable)
 
-func (a *Agents) do(ctx context.Context, how stream.Call, op wire.Op, runBy time.Duration, lost func()) (*Request, wire.Answer, error) {
-	for lies, moves, sentBefore := 0, 0, false; ; moves++ {
+func (r *Request) do(ctx context.Context, holder Holder) (*Request, wire.Answer, error) {
+	for a, lies, moves, sentBefore := r.agents, 0, 0, false; ; r, moves = r.again(), moves+1 {
 		c, err := a.conn(ctx)
 		if err != nil {
 			return nil, 0, err
 		}
-		r := &Request{Call: verify.Call{Op: op}, runBy: runBy, agents: a, call: &call{Call: how, conn: c}}
-		answer, err := r.try(ctx, c, lost)
+		answer, err := r.try(ctx, c, holder)
 		if r.call.sent {
 			c.noteOutcome(answer, err)
 		}
@@ -75,7 +97,7 @@ func (a *Agents) do(ctx context.Context, how stream.Call, op wire.Op, runBy time
 			lies++
 		}
 		switch {
-		case err == nil && sentBefore && errors.Is(session.Refusal(op.Verb, answer, nil), session.ErrBusy):
+		case err == nil && sentBefore && errors.Is(session.Refusal(r.Verb, answer, nil), session.ErrBusy):
 			return nil, 0, errMaybeOwn
 		case err == nil:
 			return r, answer, nil
@@ -87,7 +109,7 @@ func (a *Agents) do(ctx context.Context, how stream.Call, op wire.Op, runBy time
 			return nil, 0, r.call.interrupted()
 		case lies == len(a.Addresses) || moves == maxMoves:
 			return nil, 0, fmt.Errorf("%w: %s", session.ErrUnavailable, err.Error())
-		case errors.Is(err, agentlink.ErrFull) && op.Verb != wire.Try: // as when the worker has yet to read other calls' values
+		case errors.Is(err, agentlink.ErrFull) && r.Verb != wire.Try: // as when the worker has yet to read other calls' values
 			select {
 			case <-time.After(min(firstPause<<moves, longestPause)):
 			case <-ctx.Done():
@@ -104,8 +126,9 @@ func (a *Agents) do(ctx context.Context, how stream.Call, op wire.Op, runBy time
 }
 
 // try makes the call at one agent, under a new nonce. It keeps a grant only if it returns Done.
-func (r *Request) try(ctx context.Context, c *conn, lost func()) (answer wire.Answer, err error) {
-	k, a := r.call, r.agents
+func (r *Request) try(ctx context.Context, c *conn, holder Holder) (answer wire.Answer, err error) {
+	k, a := &r.call, r.agents
+	k.conn, k.awaited, k.verdict.request = c, true, r
 	c.judging.Add(1)
 	defer c.judged()
 	if k.Kind == stream.Apply && r.runBy != 0 {
@@ -115,17 +138,18 @@ func (r *Request) try(ctx context.Context, c *conn, lost func()) (answer wire.An
 	}
 	rand.Read(r.Nonce[:])
 	k.Nonce = r.Nonce
-	then := a.Member.Trusted()
+	k.verdict.then = a.Member.Trusted()
+	inTurn := r.InTurn() // from the sending until the wait has ended, the request is its checker's
 	if err := c.send(ctx, k); err != nil {
 		return 0, err
-	} else if r.InTurn() {
+	} else if inTurn {
 		inturn.Sent(ctx)
 	}
 	if err = k.wait(ctx, true); err == nil {
-		answer, err = r.check(ctx, k, then, func(t *verify.Trust) (wire.Answer, error) { return r.Check(t, k.answer.Proof) })
+		answer, err = r.check(ctx, k)
 	}
 	if err == nil && answer == wire.Done && k.Kind == stream.Acquire {
-		err = r.keep(ctx, lost)
+		err = r.keep(ctx, holder)
 	}
 	if err != nil || answer != wire.Done {
 		k.giveUp()
@@ -133,21 +157,43 @@ func (r *Request) try(ctx context.Context, c *conn, lost func()) (answer wire.An
 	return answer, err
 }
 
+// verdict is what the proof of a request or its commit shows.
+type verdict struct {
+	request   *Request
+	writes    []wire.Write    // of a commit
+	then, now []*cluster.File // as in verify.Trust. Now is nil until the proof has been checked.
+	answer    wire.Answer
+	err       error
+}
+
+// judge checks the proof of an answered call.
+func (k *call) judge() {
+	v, a := &k.verdict, k.conn.agents
+	v.now = a.Member.Trusted()
+	trust := verify.Trust{Then: v.then, Now: v.now, Certificates: a.checked.Load()}
+	if k.Kind.EndsGrant() {
+		v.answer, v.err = v.request.CheckCommit(&trust, k.answer.Proof, k.Nonce, v.writes)
+	} else {
+		v.answer, v.err = v.request.Check(&trust, k.answer.Proof)
+	}
+}
+
 // check returns what the proof of an answered call shows. If that is nothing, the error says what the agent has said.
-func (r *Request) check(ctx context.Context, k *call, then []*cluster.File, shows func(*verify.Trust) (wire.Answer, error)) (wire.Answer, error) {
-	a := r.agents
-	trust := verify.Trust{Then: then, Now: a.Member.Trusted(), Certificates: a.checked.Load()}
-	answer, err := shows(&trust)
-	for behind, is := errors.AsType[*verify.Behind](err); is; behind, is = errors.AsType[*verify.Behind](err) {
-		if err = a.followHandOver(ctx, k.conn, trust.Now, behind.Shard); err != nil && ctx.Err() != nil {
+func (r *Request) check(ctx context.Context, k *call) (wire.Answer, error) {
+	a, v := r.agents, &k.verdict
+	if v.now == nil {
+		k.judge()
+	}
+	for behind, is := errors.AsType[*verify.Behind](v.err); is; behind, is = errors.AsType[*verify.Behind](v.err) {
+		if err := a.followHandOver(ctx, k.conn, v.now, behind.Shard); err != nil && ctx.Err() != nil {
 			return 0, new(Interrupted) // the caller's time is up, which is no fault of the agent's
 		} else if err != nil {
 			k.conn.leave()
 			return 0, err
 		}
-		trust.Now = a.Member.Trusted()
-		answer, err = shows(&trust)
+		k.judge()
 	}
+	answer, err := v.answer, v.err
 	switch failed := k.answer.Failure != nil; {
 	case errors.Is(err, cluster.ErrLaterRelease):
 		return 0, fmt.Errorf("%w: %w", session.ErrDenied, err)
@@ -219,7 +265,7 @@ func (r *Request) CheckTurn(before *Request) error {
 	if !r.Passed(&before.Call) {
 		return nil
 	}
-	return session.Unknown(r.report(r.call, errors.New("it has run a job of a batch out of its turn")))
+	return session.Unknown(r.report(&r.call, errors.New("it has run a job of a batch out of its turn")))
 }
 
 func (k *call) broken(why error) string {

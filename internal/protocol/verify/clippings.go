@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
+	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -68,23 +69,28 @@ func (t *Trust) certified(h *wire.Header, c *wire.Certificate) error {
 	return t.Certificates.check(f, h, c)
 }
 
-// Certificates remembers recent ones of one cluster that have passed. Any goroutine may use it.
-type Certificates [16]struct {
+// Certificates remembers recent ones that have passed. Any goroutine may use it.
+type Certificates [32]struct {
 	mu          sync.Mutex // held during a check, so that the calls of one batch wait for the first
+	set         sig.Hash   // of the file whose witnesses have signed
 	header      wire.Header
 	certificate wire.Certificate
 }
 
 func (all *Certificates) check(f *cluster.File, h *wire.Header, c *wire.Certificate) error {
+	signers, err := FileAt(f, h.Epoch)
+	if err != nil {
+		return err
+	}
 	last := &all[(h.Index+uint64(h.Shard))%uint64(len(all))]
 	last.mu.Lock()
 	defer last.mu.Unlock()
-	if len(c.Signers) > 0 && last.header == *h && last.certificate.Epoch == c.Epoch && slices.Equal(last.certificate.Signers, c.Signers) {
+	if len(c.Signers) > 0 && last.set == signers.SetID() && last.header == *h && last.certificate.Epoch == c.Epoch && slices.Equal(last.certificate.Signers, c.Signers) {
 		return nil
 	}
-	err := Certificate(f, h.Shard, h.Position(f.ID), c)
+	err = Certificate(f, h.Shard, h.Position(f.ID), c)
 	if err == nil {
-		last.header, last.certificate = *h, *c
+		last.set, last.header, last.certificate = signers.SetID(), *h, *c
 	}
 	return err
 }
