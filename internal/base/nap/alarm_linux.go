@@ -2,7 +2,9 @@ package nap
 
 import (
 	"os"
+	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -12,6 +14,7 @@ import (
 type Alarm struct {
 	fd   int
 	file *os.File
+	conn syscall.RawConn
 }
 
 // NewAlarm returns an Alarm, which must be closed.
@@ -20,15 +23,23 @@ func NewAlarm() (*Alarm, error) {
 	if err != nil {
 		return nil, os.NewSyscallError("timerfd_create", err)
 	}
-	return &Alarm{fd, os.NewFile(uintptr(fd), "alarm")}, nil
+	file := os.NewFile(uintptr(fd), "alarm")
+	conn, err := file.SyscallConn()
+	return &Alarm{fd, file, conn}, err
 }
 
 // Sleep sleeps for at least d, which must be more than zero.
 func (a *Alarm) Sleep(d time.Duration) {
 	// Both calls fail only after Close.
 	_ = unix.TimerfdSettime(a.fd, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(d))}, nil)
-	var rings [8]byte
-	_, _ = a.file.Read(rings[:])
+	_ = a.conn.Read(hasRung)
+}
+
+// hasRung asks without telling Go's scheduler, whose monitor would then wake every 20 µs for a while.
+func hasRung(fd uintptr) bool {
+	var rings uint64
+	_, _, errno := unix.RawSyscall(unix.SYS_READ, fd, uintptr(unsafe.Pointer(&rings)), unsafe.Sizeof(rings)) //nolint:gosec // the pointer is converted within the call, as package unsafe demands
+	return errno != unix.EAGAIN
 }
 
 // Close frees the alarm.

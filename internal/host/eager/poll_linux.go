@@ -107,8 +107,7 @@ func (p *Poller) run(set int) {
 		lot    []*polled
 	)
 	look := func(idle uintptr) bool {
-		n, _ = unix.EpollWait(set, events, 0) // with no time-out it cannot be interrupted
-		if waits != (n <= 0) {
+		if n = ready(set, events); waits != (n <= 0) {
 			var wanted unix.EpollEvent
 			if waits = !waits; waits {
 				wanted.Events = unix.EPOLLIN

@@ -4,6 +4,7 @@ import (
 	"math"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -12,6 +13,15 @@ import (
 const headStart = 365 * 24 * time.Hour
 
 var leaseTime = newLeaseClock(read, sinceStart).now
+
+// read does not tell Go's scheduler of its system call, for the reason that eager.transfer gives.
+func read(clock int32) time.Duration {
+	var t unix.Timespec
+	if _, _, errno := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, uintptr(clock), uintptr(unsafe.Pointer(&t)), 0); errno != 0 { //nolint:gosec // the pointer is converted within the call, as package unsafe demands
+		panic(errno) // no lease is safe without a clock
+	}
+	return time.Duration(t.Nano())
+}
 
 // leaseClock is the raw clock plus the time spent suspended. That is the boot clock's lead
 // over the monotonic one, since a time daemon steers both alike. All processes of a machine agree on it.
