@@ -1,6 +1,7 @@
 package verify_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -181,5 +182,20 @@ func BenchmarkAGrantsProof(b *testing.B) {
 				}
 			}
 		})
+	}
+}
+
+func TestAKnownCertificatePassesOnlyInItsOwnCluster(t *testing.T) {
+	shards, trust := agentInTwoShards(t)
+	op := lt.Acquire(1, lock.Shared, nameIn(0, "a"))
+	op.Nonce, trust.Certificates = wire.Nonce{1}, new(verify.Certificates)
+	proof := shards[0].do(op.Nonce, op)
+	if answer, err := (&verify.Call{Op: op}).Check(trust, proof); answer != wire.Done {
+		t.Fatal(answer, err)
+	}
+	other := cluster.Generate(2, 3, 1, 2).File
+	trust.Now = []*cluster.File{other, other}
+	if _, err := (&verify.Call{Op: op}).Check(trust, proof); !errors.Is(err, verify.ErrCertificate) {
+		t.Errorf("another cluster's worker gets %v", err)
 	}
 }
