@@ -102,7 +102,7 @@ func (r *Report) String() string {
 		line("through %d gateways", w.Gateways)
 	}
 	if w.Agents > 0 {
-		line("through %d agents; each client checks its own proofs and certificates, and shares no check with another", w.Agents)
+		line("through %d agents; each client checks its own proofs, and shares no check with one that has another key", w.Agents)
 	}
 	if w.FeeAccounts > 0 {
 		line("every transfer also credits one of %d fee accounts", w.FeeAccounts)

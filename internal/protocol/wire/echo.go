@@ -79,8 +79,7 @@ func (op *Op) AppendAsked(b []byte) []byte {
 
 // Tag returns the tag of an operation that has a nonce.
 func (op *Op) Tag() Tag {
-	var room [160]byte
-	sum := sig.Sum(op.AppendAsked(room[:0]))
+	sum := hash(func(c *codec.Coder) { *c = codec.Writer(op.AppendAsked(c.Rest())) }, sig.Sum)
 	return Tag(sum[:])
 }
 
@@ -106,12 +105,7 @@ func (e *NonceEcho) Code(c *codec.Coder) {
 }
 
 // Hash is the echo's leaf in its part.
-func (e *NonceEcho) Hash() sig.Hash {
-	var room [echoSize]byte
-	c := codec.Writer(room[:0])
-	e.Code(&c)
-	return sig.Sum(c.Rest())
-}
+func (e *NonceEcho) Hash() sig.Hash { return hash(e.Code, sig.Sum) }
 
 // Echoed is the Answer of an Item that is an echo. No outcome has it.
 const Echoed Answer = 0x80
