@@ -122,7 +122,7 @@ func TestAWorkerBelievesNoLieOfItsAgent(t *testing.T) {
 
 // tellLie makes a call through an honest agent, and again once that lies.
 func (b *bank) tellLie(lie *falseagent.Lie, kind stream.Kind, call func(w *bank, try string) error, spans bool) {
-	agent, reports := b.falseAgent(b.cluster.Profile()), b.t.TempDir()
+	agent, reports := b.falseAgent(b.cluster.Agents[0].Dir()), b.t.TempDir()
 	w := b.through([]string{agent.Address()}, lockledger.WithEvidenceDir(reports), lockledger.WithEvidence(func(lockledger.Evidence) {}))
 	b.check(call(w, "honest"))
 	agent.Tell(lie.Only(kind))
@@ -159,7 +159,7 @@ func TestAWorkerLeavesALyingAgentForAnHonestOne(t *testing.T) {
 	t.Parallel()
 	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Agents: new(1)})
 	b.apply(nil, put("a", 100))
-	liar := b.falseAgent(b.cluster.Profile())
+	liar := b.falseAgent(b.cluster.Agents[0].Dir())
 	liar.Tell(falseagent.Lies[slices.IndexFunc(falseagent.Lies, func(l *falseagent.Lie) bool { return strings.Contains(l.Name, "forged") })])
 	for liar.Told() == 0 { // a worker picks its first agent at random
 		w := b.through([]string{liar.Address(), b.cluster.AgentAddresses()[0]}, lockledger.WithEvidence(func(lockledger.Evidence) {}))
@@ -390,7 +390,7 @@ func TestACallOffWhoseSessionExpiresGetsItsAgentNoBlame(t *testing.T) {
 func TestATryThatMovesIsNotToldBusyByItself(t *testing.T) {
 	t.Parallel()
 	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Agents: new(1)})
-	agent := b.falseAgent(b.cluster.Profile())
+	agent := b.falseAgent(b.cluster.Agents[0].Dir())
 	w := b.through([]string{agent.Address()}, lockledger.WithLease(time.Minute))
 	defer b.cluster.Agents[0].Kill() // a stop would wait for the first attempt's hold
 	agent.Tell(falseagent.Fault(func(stream.Kind) {}, sync.OnceFunc(agent.HangUp), stream.Acquire))
@@ -407,7 +407,7 @@ func TestAnApplyKeepsItsLimitBehindAnAgent(t *testing.T) {
 	lengthy.Test(t)
 	t.Parallel()
 	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Agents: new(1)})
-	agent := b.falseAgent(b.cluster.Profile())
+	agent := b.falseAgent(b.cluster.Agents[0].Dir())
 	w, pay := b.through([]string{agent.Address()}), lockledger.Add("payee", 1)
 	b.check(errOf(w.Apply(b.ctx, pay)))
 
@@ -479,7 +479,7 @@ func TestAWorkerLeavesAnAgentThatGetsNothingDone(t *testing.T) {
 	lengthy.Test(t)
 	t.Parallel()
 	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Agents: new(1)})
-	refuser := b.falseAgent(b.cluster.Profile())
+	refuser := b.falseAgent(b.cluster.Agents[0].Dir())
 	refuser.Tell(falseagent.Refusal)
 	for refuser.Told() == 0 { // a worker picks its first agent at random
 		w := b.through([]string{refuser.Address(), b.cluster.AgentAddresses()[0]})
@@ -498,7 +498,7 @@ func TestAWorkerLeavesAnAgentThatGetsNothingDone(t *testing.T) {
 func TestAWorkerReturnsToAnAgentThatIsBack(t *testing.T) {
 	t.Parallel()
 	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Agents: new(1)})
-	agents := []*falseagent.Agent{b.falseAgent(b.cluster.Profile()), b.falseAgent(b.cluster.Profile())}
+	agents := []*falseagent.Agent{b.falseAgent(b.cluster.Agents[0].Dir()), b.falseAgent(b.cluster.Agents[0].Dir())}
 	for _, a := range agents {
 		a.Tell(falseagent.Fault(func(stream.Kind) {}, func() {}, stream.Get)) // which counts them
 	}

@@ -56,7 +56,7 @@ func TestAWorkerFindsAnAgentThatANewOwnerHasEnrolled(t *testing.T) {
 	r.keygen("heir")
 	r.run("members change --owner @owner --out @over --new-owner @heir")
 	r.enact("heir", "over")
-	r.run("enrol --owner @heir --role worker --out @agent --key " + r.keygen("agent"))
+	r.run("enrol --owner @heir --role worker --name agent --out @agent --key " + r.keygen("agent"))
 	address := strings.Split(r.newNode("spare", 9001), ",")[1]
 	r.start("agent --profile @agent --listen 127.0.0.1:0 --serve "+address, "agent/log")
 	r.run("put --profile @agent a 1")

@@ -13,6 +13,7 @@ import (
 	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/host/shell"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 	"github.com/lockledger/lockledger/internal/tools/agent"
 )
@@ -94,6 +95,9 @@ func (c *agentCommand) Run(ctx context.Context) error {
 			return fmt.Errorf("--serve: %w", err)
 		}
 		defer network.Close()
+		if !a.IsNamed() {
+			fmt.Fprintf(os.Stderr, "lockledger: from rules %d on, workers refuse this agent. Have its key enrolled again with the --name %s.\n", wire.NamedAgents, cluster.AgentsName)
+		}
 		serving = fmt.Sprint("; enrolled keys on ", network.Addr())
 	}
 	listener, err := c.listen()

@@ -41,7 +41,7 @@ type enrolCommand struct {
 	Role    string        `placeholder:"ROLE" help:"reader (shared locks), worker (also writes), operator (also evicts), gateway or coordinator."`
 	Key     sig.PublicKey `placeholder:"HEX" help:"The public key that the member's keygen printed."`
 	Out     string        `required:"" placeholder:"DIR" help:"Where to write the cluster file and the certificate."`
-	Name    string        `help:"A client's name, which locks and the dashboard show, or a new coordinator's."`
+	Name    string        `help:"A client's name, which locks and the dashboard show, or a new coordinator's. Workers take a key for an agent's if this is agent, or begins with agent-."`
 	Address string        `placeholder:"HOST:PORT" help:"A new coordinator's address."`
 	Read    []string      `sep:"none" placeholder:"PREFIX" help:"Let the client read the records whose names start like this. It may be repeated."`
 	Write   []string      `sep:"none" placeholder:"PREFIX" help:"Likewise to read and write. With neither flag, a new client has every record."`

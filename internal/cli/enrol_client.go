@@ -66,6 +66,9 @@ func (c *enrolCommand) enrolClient(f *cluster.File, owner sig.Signer, role clust
 		reads, writes := describePrefixes(&e)
 		limits = fmt.Sprintf("It may read %s, and write %s.\n", reads, writes)
 	}
+	if cluster.IsAgentsName(e.Name) && role != cluster.Gateway {
+		limits += "By its name, workers will trust it as an agent.\n"
+	}
 	if !e.Expires.IsZero() {
 		limits += fmt.Sprintf("It expires at %s.\n", e.Expires.Format(time.RFC3339))
 	}

@@ -30,6 +30,8 @@ type Linked struct {
 	Behind sig.PublicKey `json:"behind,omitzero"`
 	Links  int           `json:"links"`
 	Host   netip.Addr    `json:"host,omitzero"` // of one of the links
+	// UnnamedAgent is an agent's word of itself: its certificate, and not its program, is not ready for later rules.
+	UnnamedAgent bool `json:"unnamed_agent,omitempty"`
 }
 
 // Kind leaves out what differs between those who are counted together.

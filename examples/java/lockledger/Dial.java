@@ -106,6 +106,10 @@ final class Dial {
     } catch (Refusal | AgentException e) {
       throw new CertificateException("its certificate is not from this cluster's owner", e);
     }
+    if (!agent.hasAgentsName() && network.profile.newest().namesAgents()) {
+      throw new CertificateException(
+          "its certificate has no agent's name: \"agent\", or one that begins with \"agent-\"");
+    }
     stream.peer = agent.key();
   }
 }

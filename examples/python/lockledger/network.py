@@ -95,6 +95,8 @@ class Network(Route):
                 await self.follow(stream, 0)
         except (Refusal, Elsewhere, AgentError) as error:
             raise ValueError("its certificate is not from this cluster's owner") from error
+        if not agent.may_be_agent(self.profile.newest()):
+            raise ValueError('its certificate has no agent\'s name: "agent", or one that begins with "agent-"')
         stream.peer = agent.key
 
     def refusal(self, said: AgentError) -> AgentError:

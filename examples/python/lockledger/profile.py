@@ -20,6 +20,7 @@ from .checks.trust import Trust
 
 # A gateway's key is the provider's, which must not be able to pose as an agent.
 _ROLES = {"reader": 1, "worker": 2, "operator": 3}
+_NAMED_AGENTS = 6  # the first rules under which an agent needs its name
 _BAD_AGENT, _MAX_RECEIVED = 37, 64 << 10
 # How long a dial waits for the certificate to be read again, and a call for a file to be saved. A volume can hang.
 _READ_WITHIN, _SAVE_WITHIN = 0.5, 5
@@ -50,6 +51,11 @@ class Credential:
             verifies(owner, enrolled, self.enrolment) and verifies(owner, whole.tbs_certificate_bytes, whole.signature)
             for owner in (cluster.owner, *cluster.issuers)
         )
+
+    def may_be_agent(self, cluster: Cluster) -> bool:
+        """Reports whether it has an agent's name, or the cluster's rules are from before agents needed one."""
+        names = self._certificate.subject.get_attributes_for_oid(x509.NameOID.COMMON_NAME)
+        return cluster.rules < _NAMED_AGENTS or any(str(name.value).partition("-")[0] == "agent" for name in names)
 
 
 class Profile:

@@ -38,7 +38,7 @@ class GivingUpTest(AgentTest):
         self.assertNotIn(wire.APPLY, relay.kinds)
 
     def test_a_dial_needs_none_of_the_programs_threads(self) -> None:
-        server = Program("agent", "--profile", enrolled(CLUSTER), "--serve", "127.0.0.1:0")
+        server = Program("agent", "--profile", enrolled(CLUSTER, name="agent"), "--serve", "127.0.0.1:0")
         self.addCleanup(server.stop)
         port, free = server.ready.split(":")[-1].strip(), threading.Event()
 

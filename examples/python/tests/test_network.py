@@ -27,10 +27,10 @@ def lockledger(*args: str) -> str:
     return subprocess.run([BINARY, *args], check=True, stdout=subprocess.PIPE, text=True).stdout
 
 
-def enrolled(cluster: str, role: str = "worker", owner: str = "owner") -> str:
+def enrolled(cluster: str, role: str = "worker", owner: str = "owner", name: str = "") -> str:
     profile = tempfile.mkdtemp(dir=scratch.name)
     key = lockledger("keygen", "--dir", profile).strip()
-    lockledger("enrol", "--owner", f"{cluster}/{owner}", "--role", role, "--key", key, "--out", profile)
+    lockledger("enrol", "--owner", f"{cluster}/{owner}", "--role", role, "--key", key, "--out", profile, f"--name={name}")
     return profile
 
 
@@ -81,12 +81,13 @@ class NetworkTest(AgentTest):
         self.addCleanup(patch.stop)
 
     def serve(self, profile: str = "", *flags: str) -> tuple[Program, str]:
-        server = Program("agent", "--profile", profile or enrolled(CLUSTER), "--serve", "127.0.0.1:0", *flags)
+        profile = profile or enrolled(CLUSTER, name="agent")
+        server = Program("agent", "--profile", profile, "--serve", "127.0.0.1:0", *flags)
         self.addCleanup(server.stop, signal.SIGKILL)
         return server, server.ready.split()[-1]
 
     def liar(self, on_call: Filter = unchanged, on_answer: Filter = unchanged, profile: str = "") -> str:
-        front = Front(profile or f"{CLUSTER}/worker", self.relay(on_call, on_answer).path)
+        front = Front(profile or enrolled(CLUSTER, name="agent"), self.relay(on_call, on_answer).path)
         self.addCleanup(front.close)
         return front.address
 
@@ -329,10 +330,12 @@ class NetworkTest(AgentTest):
                 self.assertTrue(grant.lost.wait(30))
                 self.assertRaises(AgentError, grant.commit)
 
-    def test_only_a_client_of_this_cluster_passes_for_an_agent(self) -> None:
+    def test_only_an_agent_of_this_cluster_passes_for_one(self) -> None:
         other = f"{tempfile.mkdtemp(dir=scratch.name)}/c"
         Program("up", "--dir", other, "--witnesses", "3").stop()
-        for poser in f"{other}/worker", f"{CLUSTER}/coordinator-0", enrolled(CLUSTER, "gateway"):
+        clients = [enrolled(CLUSTER, name=name) for name in ("", "agents", "an-agent-1", "agent,1")]
+        gateway = enrolled(CLUSTER, "gateway", name="agent")
+        for poser in enrolled(other, name="agent"), f"{CLUSTER}/coordinator-0", gateway, *clients:
             relay = self.relay()
             front = Front(poser, relay.path)
             self.addCleanup(front.close)
@@ -347,7 +350,7 @@ class NetworkTest(AgentTest):
         cluster = f"{tempfile.mkdtemp(dir=scratch.name)}/c"
         self.addCleanup(Program("up", "--dir", cluster, "--witnesses", "3", "--shards", "2").stop)
         self.profile, asleep = enrolled(cluster), enrolled(cluster)
-        remote = self.through(self.serve(enrolled(cluster))[1])
+        remote = self.through(self.serve(enrolled(cluster, name="agent-1"))[1])
         names = [f"changing/{n}" for n in range(8)]
 
         def change(owner: str, *flags: str) -> None:
@@ -364,7 +367,7 @@ class NetworkTest(AgentTest):
         remote.update({"exclusive": names}, job, 0)
         lockledger("keygen", "--dir", f"{cluster}/owner-2")
         change("owner-2", "--new-owner", f"{cluster}/owner-2")
-        newcomer = self.serve(enrolled(cluster, owner="owner-2"))[1]
+        newcomer = self.serve(enrolled(cluster, owner="owner-2", name="agent-2"))[1]
         self.assertEqual(Agent(agents=[newcomer], profile=asleep).get(names), ["1"] * 8)
         self.assertEqual([file.set for file in Profile(Path(asleep)).trust.files], [3, 3])
         saved = sorted(Path(asleep, "hand-overs").iterdir())[0]

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
 // ServerTLS returns the configuration of a listener that admits members only.
@@ -37,6 +38,22 @@ func GuestTLS(m *cluster.Member, accept func(cluster.Credential) error) (*tls.Co
 		}
 		return accept(c)
 	})
+}
+
+// AgentTLS is GuestTLS for dialling an agent, which must have been enrolled as one. It tells met the agent's key.
+func AgentTLS(m *cluster.Member, met func(sig.PublicKey)) (*tls.Config, error) {
+	config, err := GuestTLS(m, func(c cluster.Credential) error { met(c.Key); return nil })
+	if err != nil || !wire.NamedAgents.In(m.File.MaxRules()) {
+		return config, err
+	}
+	isClient := config.VerifyConnection
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if err := isClient(state); err != nil || cluster.IsAgentsName(cluster.BadgeIn(state.PeerCertificates[0]).Name) {
+			return err
+		}
+		return errors.New("its certificate is not an agent's, which has the name " + cluster.AgentsName)
+	}
+	return config, nil
 }
 
 // staff is how nodes, gateways and operators announce themselves. No server agrees to it as a protocol.

@@ -83,10 +83,7 @@ func (a *Agents) connect(ctx context.Context, n int) (*conn, error) {
 }
 
 func (c *conn) dial(ctx context.Context) error {
-	config, err := profiles.GuestTLS(c.agents.Member.Newest(), func(agent cluster.Credential) error {
-		c.key = agent.Key
-		return nil
-	})
+	config, err := profiles.AgentTLS(c.agents.Member.Newest(), func(key sig.PublicKey) { c.key = key })
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package cluster
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
@@ -15,7 +16,7 @@ const (
 	MaxLabel      = 100
 )
 
-// Badge tells people who a client is. No rule depends on it, so nodes do not check it, and whoever shows it must.
+// Badge tells people who a client is. No lock rule depends on it, so nodes do not check it, and whoever shows it must.
 type Badge struct {
 	Name      string        // that the owner has given the client's key, if any
 	Signature sig.Signature // the owner's, over the key and Name
@@ -30,6 +31,12 @@ func (b *Badge) Code(c *codec.Coder) {
 	c.String(&b.Label)
 	c.Require(len(b.Name) <= MaxClientName && len(b.Label) <= MaxLabel, "name or label too long")
 }
+
+// AgentsName describes the names for which IsAgentsName holds.
+const AgentsName = `"agent", or one that begins with "agent-"`
+
+// IsAgentsName reports whether the owner, by giving a key this name, says that it is an agent's. See journal/naming-agents.md.
+func IsAgentsName(name string) bool { return name == "agent" || strings.HasPrefix(name, "agent-") }
 
 // CheckLabel refuses a label that is too long, or is not text.
 func CheckLabel(label string) error {

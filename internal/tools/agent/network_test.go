@@ -39,7 +39,10 @@ func startServing(t *testing.T, c *local.Cluster, grants int) *served {
 	limits, network := withLease(time.Minute), must(net.Listen("tcp", "127.0.0.1:0"))
 	limits.Grants = grants
 	s := &served{&caller{t: t, socket: socketPath(t)}, c, network.Addr().String(), must(profiles.LoadKey(c.Profile())).Public()}
-	s.agent = must(agent.Open(t.Context(), c.Profile(), limits, func(lockledger.Evidence) {}))
+	profile := filepath.Join(t.TempDir(), "agent")
+	expectError(t, nil, errors.Join(profiles.SaveKey(profile, must(profiles.LoadKey(c.Profile()))),
+		profiles.IssueNamed(c.File, profile, must(c.Owner()), s.key, cluster.Worker, "agent", cluster.Rights{})))
+	s.agent = must(agent.Open(t.Context(), profile, limits, func(lockledger.Evidence) {}))
 	ctx, cancel := context.WithCancel(context.Background())
 	var serving sync.WaitGroup
 	l := must(agent.ListenUnix(s.socket))

@@ -8,6 +8,7 @@ import (
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/host/shell"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
 // This file keeps track of the programs that callers on the network run. One that checks proofs must know the cluster's rules, or all its writes would end as unknown.
@@ -40,7 +41,16 @@ func (ks *keys) dismissOld(f *cluster.File) {
 	}
 }
 
+// IsNamed reports whether the agent's certificate has an agent's name, as workers on the network demand.
+func (a *Agent) IsNamed() bool { return isNamed(unwaited.Member(a.sessions.usual)) }
+
+func isNamed(agent *cluster.Member) bool { return cluster.IsAgentsName(agent.Current().Badge.Name) }
+
+// count includes the agent itself, if later rules would have its workers refuse it.
 func (ks *keys) count() (all core.Census) {
+	if own := ks.member.Credential; !isNamed(ks.member) {
+		all.Add(core.Linked{Program: cluster.ProgramOf(build.Version, uint16(wire.NamedAgents)-1), Role: own.Role.String(), Key: own.Key, Links: 1, UnnamedAgent: true})
+	}
 	ks.mu.Lock()
 	defer ks.mu.Unlock()
 	for _, k := range ks.inOrder {

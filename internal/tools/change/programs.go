@@ -50,6 +50,9 @@ func (m *Members) NotReady(rules uint16, f *cluster.File) (lines []string) {
 	for _, c := range m.Clients {
 		if c.Rules >= rules {
 			continue
+		} else if c.UnnamedAgent {
+			lines = append(lines, fmt.Sprintf("the agent with the key %v must be enrolled again with the --name %s", c.Behind, cluster.AgentsName))
+			continue
 		}
 		line := fmt.Sprintf("the %s with the key %.16s runs %s (links: %d, one from %v)", c.Role, c.Key, c.Release, c.Links, c.Host)
 		if c.Behind != (core.Linked{}).Behind {

@@ -92,8 +92,11 @@ func (c *Cluster) enrolUnlisted(dir string, role cluster.Role) ([]byte, error) {
 	}
 	// The note comes first, so that no certificate exists of which the owner knows nothing.
 	note := ownerdir.Enrolment{Role: role.String(), Issuer: c.File.Owner}
+	if role == agents.role {
+		note.Name = filepath.Base(dir)
+	}
 	if err := ownerdir.NoteEnrolment(filepath.Join(c.dir, OwnerDir), c.File, key.Public(), note); err != nil {
 		return nil, err
 	}
-	return []byte(addresses[0]), profiles.Issue(c.File, dir, owner, key.Public(), role)
+	return []byte(addresses[0]), profiles.IssueNamed(c.File, dir, owner, key.Public(), role, note.Name, cluster.Rights{})
 }

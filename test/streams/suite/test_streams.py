@@ -14,7 +14,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from lockledger import wire
 
 from .agent import OWN_NUMBER, Answer, Script
-from .rig import BUILT, PACKAGES, PATIENCE, PROFILE, Client, Rig
+from .rig import AGENTS_PROFILE, BUILT, PACKAGES, PATIENCE, Client, Rig
 
 KINDS = {
     "get": wire.GET,
@@ -65,7 +65,7 @@ async def meets(client: Client, verb: str, script: Script, timeout: float = PATI
 
 def strangers_profile() -> str:
     """Returns a directory with a certificate that looks like the cluster's, and that its owner has not signed."""
-    with open(f"{PROFILE}/cert.pem", "rb") as file:
+    with open(f"{AGENTS_PROFILE}/cert.pem", "rb") as file:
         real = x509.load_pem_x509_certificate(file.read())
     key, directory, day = Ed25519PrivateKey.generate(), tempfile.mkdtemp(dir=BUILT), datetime.timedelta(1)
     today = datetime.datetime.now()

@@ -18,6 +18,8 @@ export { Refusal };
 
 /** A gateway's key is the provider's, which must not be able to pose as an agent. */
 const roles = ["reader", "worker", "operator"];
+/** The first rules under which an agent needs its name. */
+const namedAgents = 6;
 const [badAgent, maxReceived] = [37, 64 << 10];
 /** How long a call waits for a file to be saved. A volume can hang. */
 const saveWithinMs = 5000;
@@ -94,12 +96,18 @@ export class Profile {
     return checkOneJob(this.trust, once, proof);
   }
 
-  /** Returns the key in an agent's certificate, if the owner in the newest file has made that. */
+  /** Returns the key in an agent's certificate, if the owner in the newest file has made that. Refuses another client's. */
   keyOfAgent(der: Buffer): Buffer | undefined {
     const [certificate, cluster] = [new X509Certificate(der), this.#newest];
     const { key, role, enrolment } = credentialIn(certificate);
     const made = [cluster.owner, ...cluster.issuers].some((owner) => certificate.verify(publicKey(owner)));
-    return made && cluster.enrolled(key, role, enrolment) ? key : undefined;
+    if (!made || !cluster.enrolled(key, role, enrolment)) {
+      return undefined;
+    }
+    const isNamed = /^agent(-|$)/.test(`${certificate.toLegacyObject().subject.CN}`);
+    const why = `its certificate has no agent's name: "agent", or one that begins with "agent-"`;
+    must(isNamed || cluster.rules < namedAgents, "stranger", why);
+    return key;
   }
 
   /** Checks a hand-over, and saves it for the next start. */

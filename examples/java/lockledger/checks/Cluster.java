@@ -145,6 +145,11 @@ public final class Cluster {
     return number(8, sum);
   }
 
+  /** Whether an agent's certificate must have an agent's name, as it must from rules 6 on. */
+  public boolean namesAgents() {
+    return rules >= 6;
+  }
+
   /** Whether an agent shows a look at each id beside a try that is busy, as it does from rules 6 on. */
   boolean busyShowsLooks() {
     return rules >= 6;

@@ -401,9 +401,13 @@ final class AgentTest {
     expect("reads ahead of it", 511, Collections.frequency(sent.subList(0, sent.indexOf(Wire.RELEASE)), Wire.GET));
   }
 
-  void testOnlyAClientOfThisClusterPassesForAnAgent() throws Exception {
-    Path stranger = foreign.enrolled("worker", "owner");
-    for (Path poser : List.of(stranger, rig.enrolled("gateway", "owner"))) {
+  void testOnlyAnAgentOfThisClusterPassesForOne() throws Exception {
+    Path stranger = foreign.enrolled("worker", "owner", "agent");
+    var posers = new ArrayList<>(List.of(stranger, rig.enrolled("gateway", "owner", "agent")));
+    for (String name : List.of("", "agents", "an-agent-1", "agent,1")) {
+      posers.add(rig.enrolled("worker", "owner", name));
+    }
+    for (Path poser : posers) {
       Agent worker = through(profile, rig.liar(poser, honest, (asked, m) -> m)).withRetryFor(Duration.ZERO);
       expectFailure(UNAVAILABLE, "", () -> worker.apply(add("posed", 1)));
     }
@@ -439,7 +443,7 @@ final class AgentTest {
   }
 
   private String liar(Rig.Filter filter) throws Exception {
-    return rig.liar(rig.cluster.resolve("worker"), honest, filter);
+    return rig.liar(rig.enrolled("worker", "owner", "agent"), honest, filter);
   }
 
   private static Rig.Filter replacing(String from, String to) {

@@ -78,14 +78,18 @@ final class Rig implements AutoCloseable {
   }
 
   Path enrolled(String role, String owner) throws Exception {
+    return enrolled(role, owner, "");
+  }
+
+  Path enrolled(String role, String owner, String name) throws Exception {
     Path profile = fresh();
     String key = run("keygen", "--dir", profile);
-    run("enrol", "--owner", cluster.resolve(owner), "--role", role, "--key", key, "--out", profile);
+    run("enrol", "--owner", cluster.resolve(owner), "--role", role, "--key", key, "--out", profile, "--name=" + name);
     return profile;
   }
 
   Server serve(String owner) throws Exception {
-    return start("agent", "--profile", enrolled("worker", owner), "--serve", "127.0.0.1:0");
+    return start("agent", "--profile", enrolled("worker", owner, "agent-1"), "--serve", "127.0.0.1:0");
   }
 
   /** Returns a client that tries the agents in this order. */

@@ -33,18 +33,20 @@ before(() => {
   execFileSync("npx", ["tsc", "-p", source, "--outDir", join(installed, "dist")], { stdio: "inherit" });
 });
 
-async function enrolled(role = "worker", owner = join(cluster, "owner")): Promise<string> {
+async function enrolled(role = "worker", owner = join(cluster, "owner"), name = ""): Promise<string> {
   const profile = fresh();
   const key = (await run("keygen", "--dir", profile)).trim();
-  await run("enrol", "--owner", owner, "--role", role, "--key", key, "--out", profile);
+  await run("enrol", "--owner", owner, "--role", role, "--key", key, "--out", profile, `--name=${name}`);
   return profile;
 }
+
+const enrolledAgent = (owner?: string) => enrolled("worker", owner, "agent-1");
 
 async function serve(t: TestContext, profile?: string, ...flags: string[]) {
   const server = spawn(binary, [
     "agent",
     "--profile",
-    profile ?? (await enrolled()),
+    profile ?? (await enrolledAgent()),
     "--serve",
     "127.0.0.1:0",
     ...flags,
@@ -55,7 +57,8 @@ async function serve(t: TestContext, profile?: string, ...flags: string[]) {
 }
 
 /** Serves TLS with a profile's certificate, and passes all on to the local agent through a relay. */
-async function liar(t: TestContext, onCall = unchanged, onAnswer = unchanged, profile = join(cluster, "worker")) {
+async function liar(t: TestContext, onCall = unchanged, onAnswer = unchanged, poser?: string) {
+  const profile = poser ?? (await enrolledAgent());
   const { path, calls } = await relay(t, onCall, onAnswer);
   const [cert, key] = ["cert.pem", "key.pem"].map((name) => readFileSync(join(profile, name)));
   const front = createServer({ cert, key }, (worker) => {
@@ -438,10 +441,14 @@ test("a worker leaves an agent that dies, hangs or stops", limit, async (t) => {
   }
 });
 
-test("only a client of this cluster passes for an agent", limit, async (t) => {
+test("only an agent of this cluster passes for one", limit, async (t) => {
   const [profile, other] = [await enrolled(), join(fresh(), "c")];
   await stop(await start(binary, "up", "--dir", other, "--witnesses", "3"), "SIGTERM");
-  for (const poser of [join(other, "worker"), join(cluster, "coordinator-0"), await enrolled("gateway")]) {
+  const posers = [await enrolledAgent(join(other, "owner")), await enrolled("gateway", undefined, "agent")];
+  for (const name of ["", "agents", "an-agent-1", "agent,1"]) {
+    posers.push(await enrolled("worker", undefined, name));
+  }
+  for (const poser of [...posers, join(cluster, "coordinator-0")]) {
     const front = await liar(t, unchanged, unchanged, poser);
     const apply = through(t, profile, front).apply([{ name: "posed", add: 1n }], undefined, 0);
     await assert.rejects(apply, { code: "unavailable", message: /certificate/ });
@@ -467,7 +474,7 @@ test("a worker follows changes of the cluster, and remembers them", limit, async
     await run("members", "record", "--owner", next, join(home, "operator/cluster.json"));
   }
 
-  const grant = await through(t, awake, await serve(t, await enrolled("worker", owner))).acquire({ exclusive: names });
+  const grant = await through(t, awake, await serve(t, await enrolledAgent(owner))).acquire({ exclusive: names });
   await change(owner, "--retention", "24h");
   for (const name of names) {
     grant.set(name, "1");
@@ -475,7 +482,7 @@ test("a worker follows changes of the cluster, and remembers them", limit, async
   await grant.commit();
   await run("keygen", "--dir", successor);
   await change(successor, "--new-owner", successor);
-  const newcomer = await serve(t, await enrolled("worker", successor));
+  const newcomer = await serve(t, await enrolledAgent(successor));
   assert.deepEqual(await through(t, asleep, newcomer).get(names), Array(8).fill("1"));
   assert.deepEqual([openProfile(asleep).setIn(0), openProfile(asleep).setIn(1)], [3, 3]);
 });
