@@ -27,10 +27,10 @@ def lockledger(*args: str) -> str:
     return subprocess.run([BINARY, *args], check=True, stdout=subprocess.PIPE, text=True).stdout
 
 
-def enrolled(cluster: str, role: str = "worker", owner: str = "owner", name: str = "") -> str:
+def enrolled(cluster: str, role: str = "worker", owner: str = "owner", name: str = "bank") -> str:
     profile = tempfile.mkdtemp(dir=scratch.name)
     key = lockledger("keygen", "--dir", profile).strip()
-    lockledger("enrol", "--owner", f"{cluster}/{owner}", "--role", role, "--key", key, "--out", profile, f"--name={name}")
+    lockledger("enrol", "--owner", f"{cluster}/{owner}", "--role", role, "--key", key, "--out", profile, "--name", name)
     return profile
 
 
@@ -333,7 +333,7 @@ class NetworkTest(AgentTest):
     def test_only_an_agent_of_this_cluster_passes_for_one(self) -> None:
         other = f"{tempfile.mkdtemp(dir=scratch.name)}/c"
         Program("up", "--dir", other, "--witnesses", "3").stop()
-        clients = [enrolled(CLUSTER, name=name) for name in ("", "agents", "an-agent-1", "agent,1")]
+        clients = [f"{CLUSTER}/worker"] + [enrolled(CLUSTER, name=name) for name in ("agents", "an-agent-1", "agent,1")]
         gateway = enrolled(CLUSTER, "gateway", name="agent")
         for poser in enrolled(other, name="agent"), f"{CLUSTER}/coordinator-0", gateway, *clients:
             relay = self.relay()

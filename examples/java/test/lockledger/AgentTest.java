@@ -403,8 +403,8 @@ final class AgentTest {
 
   void testOnlyAnAgentOfThisClusterPassesForOne() throws Exception {
     Path stranger = foreign.enrolled("worker", "owner", "agent");
-    var posers = new ArrayList<>(List.of(stranger, rig.enrolled("gateway", "owner", "agent")));
-    for (String name : List.of("", "agents", "an-agent-1", "agent,1")) {
+    var posers = new ArrayList<>(List.of(stranger, rig.cluster.resolve("worker"), rig.enrolled("gateway", "owner", "agent")));
+    for (String name : List.of("agents", "an-agent-1", "agent,1")) {
       posers.add(rig.enrolled("worker", "owner", name));
     }
     for (Path poser : posers) {

@@ -78,13 +78,13 @@ final class Rig implements AutoCloseable {
   }
 
   Path enrolled(String role, String owner) throws Exception {
-    return enrolled(role, owner, "");
+    return enrolled(role, owner, "bank");
   }
 
   Path enrolled(String role, String owner, String name) throws Exception {
     Path profile = fresh();
     String key = run("keygen", "--dir", profile);
-    run("enrol", "--owner", cluster.resolve(owner), "--role", role, "--key", key, "--out", profile, "--name=" + name);
+    run("enrol", "--owner", cluster.resolve(owner), "--role", role, "--key", key, "--out", profile, "--name", name);
     return profile;
   }
 

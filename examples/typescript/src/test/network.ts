@@ -33,10 +33,10 @@ before(() => {
   execFileSync("npx", ["tsc", "-p", source, "--outDir", join(installed, "dist")], { stdio: "inherit" });
 });
 
-async function enrolled(role = "worker", owner = join(cluster, "owner"), name = ""): Promise<string> {
+async function enrolled(role = "worker", owner = join(cluster, "owner"), name = "bank"): Promise<string> {
   const profile = fresh();
   const key = (await run("keygen", "--dir", profile)).trim();
-  await run("enrol", "--owner", owner, "--role", role, "--key", key, "--out", profile, `--name=${name}`);
+  await run("enrol", "--owner", owner, "--role", role, "--key", key, "--out", profile, "--name", name);
   return profile;
 }
 
@@ -445,10 +445,10 @@ test("only an agent of this cluster passes for one", limit, async (t) => {
   const [profile, other] = [await enrolled(), join(fresh(), "c")];
   await stop(await start(binary, "up", "--dir", other, "--witnesses", "3"), "SIGTERM");
   const posers = [await enrolledAgent(join(other, "owner")), await enrolled("gateway", undefined, "agent")];
-  for (const name of ["", "agents", "an-agent-1", "agent,1"]) {
+  for (const name of ["agents", "an-agent-1", "agent,1"]) {
     posers.push(await enrolled("worker", undefined, name));
   }
-  for (const poser of [...posers, join(cluster, "coordinator-0")]) {
+  for (const poser of [...posers, join(cluster, "worker"), join(cluster, "coordinator-0")]) {
     const front = await liar(t, unchanged, unchanged, poser);
     const apply = through(t, profile, front).apply([{ name: "posed", add: 1n }], undefined, 0);
     await assert.rejects(apply, { code: "unavailable", message: /certificate/ });
