@@ -330,6 +330,15 @@ func (r *Request) close(from int, result error, end func(*leg)) {
 	r.settle()
 }
 
+// Withhold precedes Commit, and is a session's Withhold in each shard.
+func (r *Request) Withhold(consent session.Consent) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, l := range r.legs {
+		l.do(func() { l.session().Withhold(&l.request, consent) })
+	}
+}
+
 // Commit saves writes, which ascend by claim, on all shards or on none.
 func (r *Request) Commit(writes []wire.Write, deadline time.Duration) {
 	r.mu.Lock()

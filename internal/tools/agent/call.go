@@ -19,6 +19,7 @@ var unwaited = started.Calls.(interface {
 	Read(context.Context, *lockledger.Client, started.Listener, []string) (*lockledger.Result, started.Call, error)
 	Apply(context.Context, *lockledger.Client, started.Listener, []lockledger.Step) (*lockledger.Result, started.Call, error)
 	Commit(context.Context, *lockledger.Grant) (started.Call, error)
+	Withhold(*lockledger.Grant, session.Consent)
 	Release(context.Context, *lockledger.Grant) started.Call
 	Listen(*lockledger.Grant, started.Listener)
 	Ready(*lockledger.Grant) bool
@@ -42,14 +43,13 @@ const (
 // call is an entry of a table. It is under the table's mutex, except that a goroutine has the work of a detached one.
 type call struct {
 	stream.Call
-	table       *table
-	asked       time.Duration // no earlier than its caller sent it
-	deadline    time.Duration // or zero
-	due         time.Duration // for the sweep
-	state       state
-	writes      bool // it is a request for an exclusive lock; this never changes
-	repeated    bool // a try has failed
-	unconfirmed bool // it ends a grant, and first waits for the witnesses' word on its key
+	table    *table
+	asked    time.Duration // no earlier than its caller sent it
+	deadline time.Duration // or zero
+	due      time.Duration // for the sweep
+	state    state
+	writes   bool // it is a request for an exclusive lock; this never changes
+	repeated bool // a try has failed
 
 	finish func(context.Context) error // of one that is sent
 	cancel context.CancelCauseFunc     // of one that is detached

@@ -43,12 +43,12 @@ func (c *call) beginEnding() {
 			c.grant.Set(w.Name, w.Value)
 		}
 	}
+	if guest := c.table.guest; c.Kind != stream.Release && guest != nil && guest.mustConfirm(g) {
+		unwaited.Withhold(c.grant, func() (bool, error) { return guest.confirm(g) })
+	}
 	switch c.Changes = nil; {
 	case c.Kind == stream.Release:
 		c.await(unwaited.Release((*briefContext)(c), c.grant), nil)
-	case c.table.guest != nil && c.table.guest.mustConfirm(g):
-		c.unconfirmed = true
-		c.await(started.Call{}, nil)
 	case c.Kind == stream.Commit && !c.Has(stream.ProofFile):
 		c.await(unwaited.Commit((*briefContext)(c), c.grant))
 	default:
@@ -107,11 +107,6 @@ func checkWrites(writes []stream.Change, locks []stream.Lock, most int) error {
 }
 
 func (c *call) runEnding(ctx context.Context) error {
-	if c.unconfirmed {
-		if err := c.table.guest.confirm(c.ends); err != nil {
-			return err
-		}
-	}
 	switch {
 	case c.finish != nil:
 		return c.finish(ctx)

@@ -114,6 +114,13 @@ func (ks *keys) leave(l *link, k *key) {
 	ks.links--
 }
 
+// remember has the witnesses asked about a key for a while yet, though it may have no link.
+func (ks *keys) remember(k *key) {
+	ks.mu.Lock()
+	defer ks.mu.Unlock()
+	k.idle = time.Now()
+}
+
 // denied says why a key is not served, if it is not.
 func (ks *keys) denied(k *key) error {
 	ks.mu.Lock()

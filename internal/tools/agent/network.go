@@ -163,17 +163,12 @@ func (g *guest) mustConfirm(grant *call) bool {
 	return !g.isConfirmed() || grant.rights != g.key.rights.Load()
 }
 
-// confirm returns nil once the witnesses have said that the key may still end this grant with a write. If they are silent, or the
-// grant is about to run out, it goes by their last word: only a commit that the session has in time outlasts an outage,
-// and its job may have acted elsewhere. It takes no context, since a caller must not cut that wait short.
-func (g *guest) confirm(grant *call) error {
-	const lookEvery, lastMoment = 20 * time.Millisecond, 200 * time.Millisecond
-	for began := clock(); ; time.Sleep(lookEvery) {
-		outage := min(clock()-began, g.standing.silence()) >= askEvery
-		if ends := outage || g.key.confirmedAt(shell.Now()) || grant.grant.Remaining() < lastMoment; ends || g.keys.denied(g.key) != nil {
-			return cmp.Or(g.keys.denied(g.key), g.check(grant))
-		}
-	}
+// confirm is the session.Consent to a grant's writes. It is given once the witnesses have said that the key may still make them.
+// A job's mark waits for that even after its caller has gone.
+func (g *guest) confirm(grant *call) (bool, error) {
+	g.keys.remember(g.key)
+	confirmed := g.key.confirmedAt(shell.Now()) // first, as in admit
+	return confirmed, cmp.Or(g.keys.denied(g.key), g.check(grant))
 }
 
 func (g *guest) weigh(by int64) {

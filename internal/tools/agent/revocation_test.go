@@ -3,10 +3,11 @@ package agent_test
 import (
 	"errors"
 	"flag"
-	"fmt"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,9 +15,9 @@ import (
 
 	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/base/sig"
+	"github.com/lockledger/lockledger/internal/core/access"
 	"github.com/lockledger/lockledger/internal/host/agentlink"
 	"github.com/lockledger/lockledger/internal/host/profiles"
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/stream"
@@ -27,7 +28,7 @@ var otherKeys = flag.Int("keys", 300, "how many other keys the agent has when on
 
 // startApart starts a cluster whose agent is a process, which can be paused.
 func startApart(t *testing.T) *served {
-	c := must(local.Start(t.Context(), t.TempDir(), local.Options{Witnesses: 3, Coordinators: 1, Agents: new(1), Env: []string{"GORACE=atexit_sleep_ms=0"}}))
+	c := must(local.Start(t.Context(), t.TempDir(), local.Options{Witnesses: 3, Coordinators: 1, Shards: 2, Agents: new(1), Env: []string{"GORACE=atexit_sleep_ms=0"}}))
 	t.Cleanup(func() {
 		c.Agents[0].Kill() // a stop would wait for the holds
 		c.Close()
@@ -123,14 +124,15 @@ func TestARevokedOrNarrowedKeyWritesNothingThroughAnAgent(t *testing.T) {
 	}
 }
 
-// The agent cannot tell this from an outage, in which a holder's commit must go ahead.
+// The agent cannot tell this from an outage.
 func TestARevokedKeyCommitsNothingThroughAnAgentThatIsCutOff(t *testing.T) {
 	lengthy.Test(t)
 	t.Parallel()
 	a := startApart(t)
 	thief := a.enrol(cluster.Worker, nil, nil)
 	calls, order := a.dial(thief), filepath.Join(t.TempDir(), "order.json")
-	stolen := calls.hold(with(exclusive("committed"), stream.Options{HoldMs: 60_000, LeaseMs: 60_000}))
+	long, probes := stream.Options{HoldMs: 60_000, LeaseMs: 60_000}, slices.Collect(maps.Values(a.cluster.File.Probes()))
+	stolen := map[string]*stream.Call{"committed": calls.hold(with(exclusive("committed"), long)), probes[0]: calls.hold(with(exclusive(probes...), long))}
 	a.command("revoke", "--owner", a.ownerDir(), "--key", thief.Credential.Key.String(), "--out", order)
 	a.cluster.Agents[0].Pause()
 	a.command("revoke", "--profile", a.cluster.ProfileOf(cluster.Operator), order)
@@ -138,14 +140,52 @@ func TestARevokedKeyCommitsNothingThroughAnAgentThatIsCutOff(t *testing.T) {
 		w.Pause()
 	}
 	a.cluster.Agents[0].Resume()
-	answer := calls.begin(ending(stream.Commit, stolen, put("committed", "1")))
-	time.Sleep(4 * time.Second) // it waits one for the witnesses' word
+	answers := map[string]pending{}
+	for name, grant := range stolen {
+		answers[name] = calls.begin(ending(stream.Commit, grant, put(name, "1")))
+	}
+	time.Sleep(4 * time.Second) // for an agent that would stop waiting for the witnesses' word
 	for _, w := range a.cluster.Witnesses {
 		w.Resume()
 	}
-	told := <-answer
 	direct := must(lockledger.Open(t.Context(), a.cluster.Profile(), lockledger.WithAgents()))
 	defer direct.Close()
-	saved := must(direct.Get(t.Context(), "committed"))[0] != nil
-	knownbug.Shows(t, "revoked-key-commits-at-a-cut-off-agent", saved, fmt.Sprint("a key commits a grant that it had before its revocation, and is told ", told))
+	for name, answer := range answers {
+		if told, saved := <-answer, must(direct.Get(t.Context(), name))[0]; told == nil || saved != nil {
+			t.Errorf("the revoked key's commit of %s gives %v, and has saved %q", name, told, saved)
+		}
+	}
+}
+
+func TestMarksThatWaitForTheWitnessesWordOutlastTheirLease(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	const lease = 10 * time.Second
+	a := startApart(t)
+	calls := a.worker()
+	job := func(id string, records []string) *stream.Call {
+		return with(exclusive(records...), stream.Options{IDs: []stream.ID{{Name: id}}, HoldMs: 60_000, LeaseMs: uint32(lease.Milliseconds())})
+	}
+	jobs, answers := map[string][]string{"in one shard": nil, "across shards": slices.Collect(maps.Values(a.cluster.File.Probes()))}, []pending{}
+	var grants []*stream.Call
+	for id, records := range jobs {
+		grants = append(grants, calls.hold(job(id, records)))
+	}
+	for _, w := range a.cluster.Witnesses {
+		w.Pause()
+	}
+	time.Sleep(access.AnswerLasts)
+	for _, grant := range grants {
+		answers = append(answers, calls.begin(with(ending(stream.MarkDone, grant), stream.Options{TimeoutMs: 100})))
+	}
+	for _, answer := range answers {
+		expectError(t, lockledger.ErrUnknownOutcome, <-answer)
+	}
+	time.Sleep(lease)
+	for _, w := range a.cluster.Witnesses {
+		w.Resume()
+	}
+	for id, records := range jobs {
+		calls.expect(lockledger.ErrAlreadyCommitted, job(id, records))
+	}
 }
