@@ -210,7 +210,7 @@ func TestNoChoiceOfAnAgentProvesAFalseAnswerAboutAnID(t *testing.T) {
 
 // scriptedAgent serves one stream, and gives take each call that has a nonce.
 func (b *bank) scriptedAgent(take func(call *stream.Call) (answers []byte)) string {
-	member, err := profiles.LoadMember(b.cluster.Profile())
+	member, err := profiles.LoadMember(b.cluster.Agents[0].Dir())
 	b.check(err)
 	config, err := profiles.ServerTLS(member)
 	b.check(err)

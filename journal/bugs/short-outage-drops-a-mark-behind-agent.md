@@ -10,4 +10,4 @@
 
 **Test.** `TestCallsOutlastAnOutageInWhichNoKeyIsConfirmed`.
 
-**Cost.** An agent cannot tell an outage from being cut off. So a revoked key can commit a grant that it already had, if its agent is cut off during the order and is back within the lease, or wakes from a pause in those last 200 ms. To close that, the session would have to keep a commit back without giving up its locks. That was not tried.
+**Cost.** An agent cannot tell an outage from being cut off. So a revoked key can commit a grant that it already had, if its agent is cut off during the order and is back within the lease, or wakes from a pause in those last 200 ms. To close that, the session would have to keep a commit back without giving up its locks. [That has since replaced this fix](revoked-key-commits-at-a-cut-off-agent.md).
