@@ -74,7 +74,7 @@ func (s *Session) stepLease() time.Duration {
 	if s.trusting && s.now >= s.trustUntil {
 		s.trusting = false
 		for _, r := range s.requests.Sorted() {
-			if !r.outlastsLease && !r.awaitsPost() && !s.recall(r) {
+			if !s.withheld.has(r) && !r.awaitsPost() && !s.recall(r) {
 				r.lose()
 			}
 		}

@@ -18,54 +18,84 @@ const askConsentEvery = 20 * time.Millisecond
 // Consent says whether a commit may leave. False without an error means not yet. It is called in the session's turn, so it must not block.
 type Consent func() (given bool, refusal error)
 
+// withheld has the requests that Withhold has taken, until they end.
 type withheld struct {
+	waits    []*consentWait       // oldest first
+	consents map[*Request]Consent // nil for one that needs none any more
+	askAt    time.Duration
+}
+
+type consentWait struct {
 	request *Request
-	consent Consent
-	since   time.Duration // it has waited while the cluster served
+	since   time.Duration // when the shard was last seen not to serve, or the wait began
+}
+
+func (w *withheld) has(r *Request) bool {
+	_, has := w.consents[r]
+	return has
 }
 
 // Withhold precedes the commit of a granted request. A pin only keeps its locks, since its commit follows its home's.
 func (s *Session) Withhold(r *Request, consent Consent) {
-	if r.closing != 0 || r.lost || r.finished {
+	w := &s.withheld
+	if r.closing != 0 || r.lost || r.finished || w.has(r) {
 		return
 	}
-	if r.outlastsLease = true; !r.isPin() {
-		r.withheld, s.withheld = true, append(s.withheld, &withheld{r, consent, s.now})
+	if r.isPin() {
+		consent = nil
 	}
+	if w.consents == nil {
+		w.consents = map[*Request]Consent{}
+	}
+	w.consents[r], w.waits = consent, append(w.waits, &consentWait{r, s.now})
 }
 
 func (s *Session) stepWithheld() time.Duration {
-	if len(s.withheld) == 0 {
+	w := &s.withheld
+	if len(w.waits) == 0 {
 		return s.never()
+	} else if s.now < w.askAt {
+		return w.askAt
 	}
-	if s.now >= s.askConsentAt {
-		s.withheld, s.askConsentAt = slices.DeleteFunc(s.withheld, s.letGo), s.now+askConsentEvery
-	}
-	return s.askConsentAt
+	w.waits = slices.DeleteFunc(w.waits, func(wait *consentWait) bool {
+		r := wait.request
+		if w.consents[r] != nil && !s.awaitsConsent(wait) {
+			s.letGo(r)
+		}
+		if r.finished {
+			delete(w.consents, r)
+		}
+		return r.finished
+	})
+	w.askAt = s.now + askConsentEvery
+	return w.askAt
 }
 
-// letGo reports whether the wait is over. A commit that has no consent then leaves as a release.
-func (s *Session) letGo(w *withheld) bool {
-	r := w.request
+// awaitsConsent reports whether the wait goes on. It ends a request whose commit will get none.
+func (s *Session) awaitsConsent(wait *consentWait) bool {
+	r := wait.request
 	if s.Stalled() {
-		w.since = s.now
+		wait.since = s.now
 	}
-	if r.closing == wire.Commit && !r.finished && !r.lost {
-		switch given, refusal := w.consent(); {
-		case refusal != nil:
-			r.abandon(refusal)
-		case given:
-		case s.now-w.since >= Patience: // others wait for its locks
-			r.abandon(ErrUnavailable)
-		default:
-			return false
-		}
-	} else if r.closing == 0 && !r.finished {
-		return false
+	if r.closing != wire.Commit || r.finished || r.lost {
+		return r.closing == 0 && !r.finished
 	}
-	if r.withheld = false; r.closing == wire.Commit && s.requests.Get(r.Op.Number) == r {
+	switch given, refusal := s.withheld.consents[r](); {
+	case refusal != nil:
+		r.abandon(refusal)
+	case given:
+	case s.now-wait.since >= Patience: // others wait for its locks
+		r.abandon(ErrUnavailable)
+	default:
+		return true
+	}
+	return false
+}
+
+// letGo puts a commit into the outbox. One that has ended leaves as a release.
+func (s *Session) letGo(r *Request) {
+	if s.withheld.consents[r] = nil; r.closing == wire.Commit && s.requests.Get(r.Op.Number) == r {
 		s.queued(r)
 		s.outbox.close(r)
 	}
-	return true
 }
