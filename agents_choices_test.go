@@ -241,7 +241,7 @@ func (b *bank) scriptedAgent(take func(call *stream.Call) (answers []byte)) stri
 
 func TestAWorkerReportsAnAgentThatRunsABatchOutOfOrder(t *testing.T) {
 	t.Parallel()
-	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1})
+	b := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Agents: new(1)})
 	opening := []lockledger.Step{lockledger.Once("opening"), lockledger.Add("a", 5)}
 	jobs := [][]lockledger.Step{
 		{lockledger.Once("first"), lockledger.Add("a", -5).AtLeast(0), lockledger.Add("b", 5)},
