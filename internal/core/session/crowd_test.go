@@ -127,3 +127,45 @@ func TestACrowdLastsWhileItsFramesAreOverdue(t *testing.T) {
 		t.Errorf("a crowd: %v, want %v", large, want)
 	}
 }
+
+// A frame has just left, and is unanswered.
+func TestInACrowdReadsWaitForAWritesFrame(t *testing.T) {
+	const ms = time.Millisecond
+	read := func(s *Session) { s.Submit(&Request{Op: OpOf(lt.Acquire(0, lock.Shared, "b")), Watcher: deaf{}}) }
+	write := func(s *Session) { s.Submit(&Request{Op: OpOf(lt.Acquire(0, lock.Exclusive, "b")), Watcher: deaf{}}) }
+	release := func(s *Session) { s.Release(s.requests.Get(1)) }
+	ofWrite := func(s *Session) {
+		s.Submit(&Request{Op: OpOf(lt.Acquire(0, lock.Shared, "b")), Watcher: deaf{}, Rounds: &Rounds{OfWrite: true}})
+	}
+	unlock := func(s *Session) {
+		s.requests.Get(1).Op.Claims[0].Mode = lock.Exclusive
+		release(s)
+	}
+	for name, c := range map[string]struct {
+		sessions   int
+		round      time.Duration
+		writeShare float64
+		call       func(*Session)
+		want       time.Duration
+	}{
+		"a read":                           {manySessions, 12 * ms, 0.1, read, 24 * ms},
+		"a release":                        {manySessions, 12 * ms, 0.1, release, 24 * ms},
+		"a read in a smaller crowd":        {manySessions / 2, 16 * ms, 0.1, read, 16 * ms},
+		"a read among few sessions":        {manySessions / 4, 12 * ms, 0.1, read, 2 * ms},
+		"a read while rounds are long":     {manySessions, 40 * ms, 0.1, read, longRound},
+		"one of a few writes":              {manySessions, 12 * ms, 0.1, write, 1500 * time.Microsecond},
+		"one of many writes":               {manySessions, 12 * ms, 0.5, write, 6 * ms},
+		"a read that a write needs":        {manySessions, 12 * ms, 0.1, ofWrite, 2 * ms},
+		"the release of an exclusive lock": {manySessions, 12 * ms, 0.1, unlock, 2 * ms},
+		"a read beside a write":            {manySessions, 12 * ms, 0.1, func(s *Session) { read(s); write(s) }, 1500 * time.Microsecond},
+		"a release that others await":      {manySessions, 12 * ms, 0.1, func(s *Session) { s.requests.Get(1).awaited = true; release(s) }, 1500 * time.Microsecond},
+	} {
+		s := waiting(cluster.Generate(1, 3, 1, 1))
+		s.outbox.pacer.Finished(0, c.round)
+		s.outbox.crowd.sessions, s.outbox.writeShare = c.sessions, c.writeShare
+		c.call(s)
+		if due, _ := s.due(); due-s.now != c.want {
+			t.Errorf("%s waits %v, want %v", name, due-s.now, c.want)
+		}
+	}
+}
