@@ -193,7 +193,8 @@ func overlay(t *testing.T, name string) string {
 // fails runs go test on the files of an overlay, if any, and returns the first scenario or seed that failed.
 func fails(t *testing.T, overlay string, args ...string) string {
 	t.Helper()
-	out, err := exec.CommandContext(t.Context(), "go", append([]string{"test", "-vet=off", "-timeout=0", "-overlay=" + overlay}, args...)...).CombinedOutput()
+	const quickly = "-gcflags=github.com/lockledger/lockledger/...=-l -dwarf=false" // compiling is most of a mutant's cost
+	out, err := exec.CommandContext(t.Context(), "go", append([]string{"test", "-vet=off", "-timeout=0", quickly, "-overlay=" + overlay}, args...)...).CombinedOutput()
 	if err == nil {
 		return ""
 	}
