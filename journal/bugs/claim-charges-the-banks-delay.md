@@ -32,3 +32,17 @@ A rest of 16 times a greeting's queueing still lost grants on the thin link. A g
 
 No rate of greetings is a whole cure. An outage between two of them can drop only the frame or the reply, which TCP sends again 200 ms later.
 Every process of the bank then sees just what it would if the provider had dropped that packet.
+
+**Shown in the simulator.** We held a read back for the same time in two runs: once with all of the worker's links down, and once with only the provider's link slow. Then we hashed every message of each run with its time.
+
+| held for | the two runs | the bank's outage is charged |
+|---|---|---|
+| 70 and 100 ms | the same | no, too little is certain |
+| 150 ms | the same, in all 7,373 messages | yes |
+| 200 and 250 ms | differ in the greeting's answer | yes |
+
+So at 150 ms any rule that reads those messages charges both or neither.
+
+For the last row we tried taking a greeting for unanswered after one round and 10 ms, in place of 150 ms. The bank's outage was then not charged, the provider's delay still was, and the simulated tests of claims passed.
+But a leader could then hide a delay of 170 ms behind a replay of 10 ms, where it needs 20 ms today. By the same rule, witnesses that are merely busy would excuse every stall of the provider's.
+And an outage that drops the greeting is already seen, since TCP repeats that only after 200 ms. We did not keep it.

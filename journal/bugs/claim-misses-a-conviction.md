@@ -14,8 +14,11 @@ Found by an independent review of what the journal and the manual admitted. The 
 
 **Fixed from rules 6.** The witnesses [agree on one date](refills-move-a-conviction.md), so a conviction that spreads slowly is counted, and only once.
 
-**Left.** One that comes to light after a change of the cluster file is still undated. A new set cannot tell it from one that the old set has dated, unless it has most of the old set's diaries. A change hands over no diaries, and both verifiers would need to know which sets had them.
+So is one that comes to light after a change of the cluster file, if most of its epoch's witnesses are still there. Both verifiers match them by key. Any two majorities of those keys share one, which states one date only.
 
-**Tests.** `TestAConvictionThatSpreadsSlowlyIsCounted` and `TestAConvictionWhoseOnlyHolderRestartsIsCounted`. `TestAConvictionThatOnlyLaterWitnessesSeeIsListed` is expected to fail. The list of undated ones also has vectors in `claims.json`.
+**Left.** It is still undated if most of them have been replaced. From statements alone, a verifier cannot tell it from a conviction that they had dated before they left.
+The removed witnesses would have to hand over their dates with their evidence, and the new ones to sign that they have had those of a majority. That is a new field in statements, and was not built.
+
+**Tests.** `TestAConvictionThatSpreadsSlowlyIsCounted`, `TestAConvictionThatComesToLightAfterAChangeIsCounted`, `TestAChangeAndRefillsMoveNoConviction` and `TestAConvictionWhoseOnlyHolderRestartsIsCounted`. `TestAConvictionThatOnlyLaterWitnessesSeeIsListed` is expected to fail. The list of undated ones also has vectors in `claims.json`.
 
 **Cost.** None.

@@ -21,6 +21,10 @@ unless a witness had offered it (in `coordinator/postpone.go`). An offer must wa
 
 A reading runs on by the leader's own clock, so it does not show a stall. Witnesses also took long links for full ones, which failed `TestLongLinksWithRoomCarryNoNames`, and one test of a stalled gateway no longer met its stall. We did not keep it.
 
+**Counting only what the leader could know.** We had witnesses ignore each request that is dated over the tolerance after the latest countersignature in the log, since a far leader has no later word from them.
+Both this bug's test and that of [fast dates](fast-dates-blame-honest-leader.md) then had no record. Neither had the cheats of `TestLateCountersignaturesHideNoLateWrites` and `TestALeaderThatHoldsWritesAndFeignsDistanceIsReplaced`, which hold writes and keep countersignatures as long.
+Witnesses get the same messages from both, so a rule for records cannot spare one and name the other. We did not keep it.
+
 **Not tried.** The leader could wait only once it has seen an offered write overtaken. That would spare most shards the cost, but not cure stalls, and any worker could bring it on by backdating a write.
 
 **Test.** `TestAFarLeaderGetsNoRecordForASlowClientsWrites`, which is expected to fail.

@@ -13,5 +13,8 @@ Those runs used the real client, which dates its frames by the witnesses' clocks
 **What failed.** A leader that [keeps each request back until its date](far-leader-gets-delay-record.md) got no record in the test's case. But it got one again when the key relayed the same reads through the witnesses.
 It must stamp an offer at once, whatever its date. Witnesses would have to keep such a relay back too, which was not tried.
 
+A [rule for records](far-leader-gets-delay-record.md) that ignores such dates ended the bug, and let a leader that holds writes go unrecorded.
+Witnesses never see a read before its batch. So a read that is dated 39 ms ahead and travels for 40 looks to them just like an honest one that travels for 1, to a leader that holds writes.
+
 **Test.** `TestReadsThatAreDatedAheadEarnAnHonestLeaderNoRecord`, which is expected to fail. With 40 ms to the leader, reads that are dated 39 ms ahead earn it a record within 2 s. True dates earn none.
 That holds with 100 seeds. When the key read only half of the busy records, 4 seeds of 60 left no record.

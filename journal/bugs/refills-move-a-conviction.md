@@ -7,7 +7,7 @@ Found by an independent test of 0.6.0. It is fixed from rules 6.
 **Cause.** A conviction is dated by any majority that saw it within a minute. That is safe while each witness states it once, since any two majorities share a witness. A refilled one has forgotten its word, and stated the time of the refill.
 
 **Fix.** A witness states a new conviction only when it is in good standing with a majority, and every peer that it hears has said what it knows (`wire.Sightings`, `diary/convictions.go`).
-It takes the earliest date that a peer has stated. If none has, it takes the time by which a majority had seen the evidence, so all come to the same second. Statements and both verifiers are unchanged.
+It takes the earliest date that a peer has stated. If none has, it takes the time by which a majority had seen the evidence, so all come to the same second. Statements keep their form.
 
 Two more ways to a second date were closed, under any rules:
 

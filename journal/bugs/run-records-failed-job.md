@@ -11,6 +11,17 @@ So is a correct script that runs `sort file || fallback`, or a `grep` with no ma
 
 Knowing that the child was a filter would not help. We traced this script, and one that adds `wait $! || true` because its filter is optional. Their waits, statuses and exits were the same, line for line, since bash had reaped the filter before either asked.
 
-Since bash remembers the status, `run` could also ask it, by an exit trap that `BASH_ENV` installs. That was dropped on paper. A script's own trap replaces it, and it would fail the script with the optional filter, and one whose `diff <(a) <(b)` ends a writer early.
+Since bash remembers the status, `run` could also ask it, by an exit trap that `BASH_ENV` installs. We tried one that exits with the status of `wait $!`, under bash 5.2. Each of these scripts exits with 0 without it:
+
+| script | should | with the trap |
+|---|---|---|
+| its `> >(sort)` fails | fail | 2 |
+| the same, and a second filter succeeds later | fail | 0 |
+| the same, with an exit trap of its own | fail | 0 |
+| its filter is optional: `wait $! \|\| true` | pass | 2 |
+| `> >(grep ERROR >errors)` finds no error | pass | 1 |
+| it reads `< <(grep ...)`, which finds nothing | pass | 1 |
+
+So it catches one of three failures, and fails three correct jobs, which would then run again. The fifth has the very shape of the first, so not even a parser of bash could tell them apart.
 
 Only the script can say that its filter matters, by `wait $!` after it. The manual shows that.

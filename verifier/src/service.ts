@@ -60,7 +60,7 @@ export function judge(cluster: Cluster, statements: Service[]) {
     for (const [during, said] of unserved(jury)) {
       if (meet(said, quorum)) outages.push({ ...during, key: agreedLeader(file, said, quorum) });
     }
-    for (const { accusation, seen, dated } of convicted(jury, quorum)) {
+    for (const { accusation, seen, dated } of convicted(jury, file, any.shard)) {
       const first = dated ? convictions : undated;
       first.set(accusation, Math.min(seen, first.get(accusation) ?? seen));
     }
@@ -107,18 +107,25 @@ function agreedLeader(file: Cluster, said: Word[], quorum: number): string {
 
 const seenTogether = 60;
 
+/** From these rules on, witnesses agree on a conviction's date, and so may date one of an earlier set. */
+const agreedDates = 6;
+
 /** The set is the upper half of the epoch, which follows the charge and the shard. */
 const setOf = (accusation: Buffer) => accusation.readUInt32BE(3);
 
-/** Yields an accusation each time that a quorum have seen it. It is dated if they did so together, and in its own set. */
-function* convicted(jury: Service[], quorum: number) {
+/** Yields an accusation each time that a quorum have seen it. It is dated if a quorum of its own set's witnesses did so together. */
+function* convicted(jury: Service[], file: Cluster, shard: number) {
   const sightings = new Map<string, Map<number, number>>();
   const all = jury.flatMap(({ convictions, witness, set }) => convictions.map((c) => ({ ...c, witness, set })));
   for (const { accusation, seen, witness, set } of all.sort((a, b) => a.seen - b.seen)) {
     const latest = (sightings.get(hex(accusation)) ?? new Map<number, number>()).set(witness, seen);
     sightings.set(hex(accusation), latest);
-    if (latest.size < quorum) continue;
-    const together = [...latest.values()].filter((t) => seen - t <= seenTogether).length >= quorum;
-    yield { accusation: hex(accusation), seen, dated: together && setOf(accusation) === set };
+    const ownSet = setOf(accusation);
+    const earlier = ownSet < set && file.rules >= agreedDates ? file.sets.get(BigInt(ownSet)) : undefined;
+    const own = ownSet === set ? file : earlier;
+    const isOwn = (n: number) => own?.shards[shard]?.some(({ key }) => file.shards[shard]?.[n]?.key.equals(key));
+    const together = [...latest].filter(([n, t]) => isOwn(n) && seen - t <= seenTogether);
+    const dated = own !== undefined && together.length >= own.quorum(shard);
+    if (dated || latest.size >= file.quorum(shard)) yield { accusation: hex(accusation), seen, dated };
   }
 }

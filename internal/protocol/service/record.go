@@ -9,6 +9,7 @@ import (
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/evidence"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
 // This file finds what a majority of witnesses agrees on. More statements never make it find less,
@@ -68,9 +69,15 @@ func Judge(f *cluster.File, statements []*Statement) *Record {
 				vouched[j.shard] = append(vouched[j.shard], during)
 			}
 		})
-		all, quorum := sightings(juries[j]), file.Shards[j.shard].Quorum()
-		stated.note(all, quorum, LastSecond)
-		dated.note(slices.DeleteFunc(all, func(c sighting) bool { return c.Epoch.Set() != j.set }), quorum, SeenTogether)
+		all, present := sightings(juries[j]), &file.Shards[j.shard]
+		stated.note(all, present.Quorum(), LastSecond)
+		for earlier := range file.Line {
+			if set, then := earlier.Set(), &earlier.Shards[j.shard]; set == j.set || wire.AgreedConvictionDates.In(file.MaxRules()) {
+				dated.note(slices.DeleteFunc(slices.Clone(all), func(c sighting) bool {
+					return c.Epoch.Set() != set || !slices.ContainsFunc(then.Witnesses, func(n cluster.Node) bool { return n.Key == present.Witnesses[c.witness].Key })
+				}), then.Quorum(), SeenTogether)
+			}
+		}
 	}
 	for _, times := range vouched {
 		r.Vouched = append(r.Vouched, TimesOf(times).Whole())
@@ -162,7 +169,8 @@ func (h *hearing) meet(needed int, among uint16) bool {
 // SeenTogether is within how many seconds a majority must have seen a conviction to date it.
 //
 // A witness that is new or has refilled states old convictions again, and a claim with only such statements would move them
-// into its period. So the majority must have seen a conviction together, and it must be about an epoch of their own set.
+// into its period. So a majority of the witnesses of a conviction's own epoch must have seen it together.
+// Once they agree on dates, they may sign it under a later set.
 const SeenTogether = 60
 
 type sighting struct {

@@ -20,7 +20,7 @@ var (
 	})
 	files = map[string]*cluster.File{
 		"main": x.File, "twin": twin, "newer": newer, "changed": changed.File, "retired": retired.File, "ousted": ousted.File,
-		"ruled": ruled, "rules 6": underSix, "raised": raised.File, "unknown": unknownFromStart,
+		"ruled": ruled, "rules 6": underSix, "raised": raised.File, "unknown": unknownFromStart, "agreeing": agreeing.File,
 	}
 )
 
@@ -184,6 +184,7 @@ func TestClusters(t *testing.T) {
 		valid("ruled", string(must(ruled.Marshal())), ruled),
 		valid("rules 6", text(underSix), underSix),
 		valid("raised", line(raised.File), raised.File),
+		valid("agreeing", line(agreeing.File), agreeing.File),
 		valid("unknown", text(unknownFromStart), unknownFromStart),
 		vector{Name: "a later format", Text: strings.Replace(text(plain), `"format":1`, `"format":999,"quorum":1`, 1), Failure: "later"},
 	)

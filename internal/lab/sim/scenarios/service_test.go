@@ -373,10 +373,38 @@ func TestAConvictionWhoseOnlyHolderRestartsIsCounted(t *testing.T) {
 	expectDated(t, w, service.Collection{}, proof, when)
 }
 
-func TestAConvictionThatOnlyLaterWitnessesSeeIsListed(t *testing.T) {
+func TestAConvictionThatComesToLightAfterAChangeIsCounted(t *testing.T) {
 	w, c := serving(t, sim.Config{})
 	proof := forkOfLeader(t, w)
 	takesEffect(t, w, begin(t, w, w.ChangeWitnesses(0, 1, 3)))
+	w.Run(5 * time.Second)
+	when := unixNow(w)
+	c.Send(0, w.Witnesses[0], &wire.Evidence{Piece: proof.Piece})
+	w.Run(5 * time.Second)
+	expectDated(t, w, service.Collection{}, proof, when)
+}
+
+func TestAChangeAndRefillsMoveNoConviction(t *testing.T) {
+	w, c := serving(t, sim.Config{})
+	proof, kept := forkOfLeader(t, w), service.Collection{}
+	when := unixNow(w)
+	c.Send(0, w.Witnesses[0], &wire.Evidence{Piece: proof.Piece})
+	w.Run(70 * time.Second)
+	w.Statements(kept)
+	takesEffect(t, w, begin(t, w, w.ChangeWitnesses(0, 1, 3)))
+	for _, n := range w.Witnesses[:2] {
+		w.Run(5 * time.Second)
+		n.Wipe()
+		n.Start()
+	}
+	w.Run(5 * time.Second)
+	expectDated(t, w, kept, proof, when)
+}
+
+func TestAConvictionThatOnlyLaterWitnessesSeeIsListed(t *testing.T) {
+	w, c := serving(t, sim.Config{})
+	proof := forkOfLeader(t, w)
+	takesEffect(t, w, begin(t, w, w.ChangeWitnesses(0, 3, 4)))
 	w.Run(5 * time.Second)
 	c.Send(0, w.Witnesses[0], &wire.Evidence{Piece: proof.Piece})
 	w.Run(5 * time.Second)
