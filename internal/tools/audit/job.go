@@ -63,11 +63,12 @@ type Gap struct {
 // Job makes the exhibit of the job with a Once id. It needs an archive, a member or both.
 func Job(ctx context.Context, file *cluster.File, member *cluster.Member, kept *archive.Archive, id string) (*Found, error) {
 	f, err := findJob(ctx, file, member, kept, id)
-	if err != nil {
+	switch {
+	case err != nil:
 		return nil, err
-	} else if len(f.Parts)+len(f.Ticketless) == 0 {
+	case len(f.Parts)+len(f.Ticketless) == 0:
 		return nil, f.absent(id, file.ShardOf(f.Job))
-	} else if !slices.ContainsFunc(f.Memos, isCallOff) {
+	case !slices.ContainsFunc(f.Memos, isCallOff):
 		return f, nil
 	}
 	mark, err := findJob(ctx, file, member, kept, runmarks.Name(id, 1))
