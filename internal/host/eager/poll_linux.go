@@ -107,12 +107,15 @@ func (p *Poller) run(set int) {
 		lot    []*polled
 	)
 	look := func(idle uintptr) bool {
-		if n = ready(set, events); waits != (n <= 0) {
+		// Linux may not tell of what came just before the watch began, so another look follows that.
+		for n = ready(set, events); waits != (n <= 0); {
 			var wanted unix.EpollEvent
 			if waits = !waits; waits {
 				wanted.Events = unix.EPOLLIN
 			}
-			_ = unix.EpollCtl(int(idle), unix.EPOLL_CTL_MOD, set, &wanted) // both are open
+			if _ = unix.EpollCtl(int(idle), unix.EPOLL_CTL_MOD, set, &wanted); waits { // both are open
+				n = ready(set, events)
+			}
 		}
 		return !waits
 	}

@@ -125,3 +125,20 @@ func TestABacklogThatStaysUnreadClosesAPolledSocket(t *testing.T) {
 		t.Errorf("its reader gets %v", err)
 	}
 }
+
+// Each byte comes just as the poller ends its beat and finds nothing, and no other follows that could wake it.
+func TestAByteThatComesAsThePollerGoesToSleepIsRead(t *testing.T) {
+	var pollers sync.WaitGroup
+	for range 4 {
+		e := newEchoes(t)(func(*Socket) {})
+		_ = e.peer.SetDeadline(time.Now().Add(2 * time.Minute)) // only a hang takes so long
+		pollers.Go(func() {
+			for n := 0; n < 2000 && !t.Failed(); n++ {
+				e.expect(t, 1)
+				for began := time.Now(); time.Since(began) < beat-50*time.Microsecond+time.Duration(n%200)*time.Microsecond; {
+				}
+			}
+		})
+	}
+	pollers.Wait()
+}
