@@ -23,11 +23,11 @@ func failAgents(r *run) {
 	r.lossless = false // each phase is judged instead
 	watched := r.load.WatchFromEachClient()
 	r.sleep(time.Second)
-	fail := func(name string, gap time.Duration, harm func(*run, *node)) {
+	fail := func(name string, gap time.Duration, hold func(context.Context, int, int, func()) error, harm func(*run, *node)) {
 		victim, its, others := r.busiestAgent(watched)
 		r.timedPhase(name, gap, orphanedFor, func() {
 			r.within(patience, "the agent's record was not freed", func(ctx context.Context) error {
-				return r.load.Orphan(ctx, its[0], others[0], func() { harm(r, victim) })
+				return hold(ctx, its[0], others[0], func() { harm(r, victim) })
 			})
 		})
 		if !r.failed() {
@@ -36,9 +36,9 @@ func failAgents(r *run) {
 		}
 		r.comeBack()
 	}
-	fail("an agent is killed", killedAgentGap, (*run).kill)
-	fail("an agent hangs", hungAgentGap, (*run).pause)
-	fail("an agent is asked to stop", killedAgentGap, (*run).stop)
+	fail("an agent is killed", killedAgentGap, r.load.Orphan, (*run).kill)
+	fail("an agent hangs", hungAgentGap, r.load.Orphan, (*run).pause)
+	fail("an agent is asked to stop", killedAgentGap, r.load.Spare, (*run).stop)
 }
 
 // busiestAgent returns the one that has most clients, those, and all others.

@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"errors"
+	"math"
 	"sync"
 	"time"
 
@@ -38,25 +39,42 @@ func (l *Load) ClientsOf(ctx context.Context, agent string, watched uint32) (cli
 
 // Orphan has one client hold a record while harm runs, and commit once it is told of its loss. It returns when another has had the record.
 func (l *Load) Orphan(ctx context.Context, holding, waiting int, harm func()) error {
+	held, err := l.contest(ctx, holding, waiting, math.MaxInt64, harm)
+	if held.End == history.Committed {
+		return errors.New("a holder has committed after it was told of its loss")
+	}
+	return err
+}
+
+// Spare is Orphan for an orderly stop, which must let the holder finish its job and commit.
+func (l *Load) Spare(ctx context.Context, holding, waiting int, stop func()) error {
+	const job = 3 * time.Second
+	held, err := l.contest(ctx, holding, waiting, job, stop)
+	if err == nil && held.End != history.Committed {
+		return errors.New("an agent that was asked to stop has not let its holder commit")
+	}
+	return err
+}
+
+// contest has a holder commit after so long, or once it is told of its loss, while another client waits for its record.
+func (l *Load) contest(ctx context.Context, holding, waiting int, job time.Duration, harm func()) (*history.Job, error) {
 	p := plan{locks: exclusive(queueRecord), commit: true}
 	holder, waiter := l.newWorker(), l.newWorker()
 	holder.client, waiter.client = holding, waiting
 	hand := holder.newHand()
 	held := holder.begin(ctx, hand, int32(holding), p)
 	if held.Answer != history.Granted {
-		return holder.err
+		return held, holder.err
 	}
 	var both sync.WaitGroup
 	both.Go(func() {
-		for holder.stillHolds(hand, held) && ctx.Err() == nil {
+		for began := time.Now(); holder.stillHolds(hand, held) && ctx.Err() == nil && time.Since(began) < job; {
 			time.Sleep(poll)
 		}
 		holder.end(ctx, hand, held, true)
 	})
 	both.Go(func() { waiter.run(ctx, waiter.newHand(), int32(waiting), p) })
 	harm()
-	if both.Wait(); held.End == history.Committed {
-		return errors.New("a holder has committed after it was told of its loss")
-	}
-	return waiter.err
+	both.Wait()
+	return held, waiter.err
 }
