@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -39,6 +40,7 @@ type membersCommand struct {
 type membersShowCommand struct {
 	ProfileFlag
 	JSONFlag
+	Clients string `placeholder:"FILE" help:"The clients.txt beside an order that raises the rules. Its keys that have not been seen on the new release are listed too."`
 }
 
 func (c *membersShowCommand) Run(ctx context.Context) error {
@@ -47,10 +49,17 @@ func (c *membersShowCommand) Run(ctx context.Context) error {
 		return err
 	}
 	m, silent := change.Poll(ctx, member)
-	return cmp.Or(c.report(m, func() { printMembers(m) }), silent)
+	if c.Clients != "" {
+		roll, err := change.LoadRoll(c.Clients)
+		if err != nil {
+			return err
+		}
+		m.FindUnseen(ctx, member, m.LatestRules(), roll)
+	}
+	return cmp.Or(c.report(m, func() { c.print(m) }), silent)
 }
 
-func printMembers(m *change.Members) {
+func (c *membersShowCommand) print(m *change.Members) {
 	fmt.Fprintf(stdout, "Version %d of the cluster file, with a tolerance of %s and a retention of %s.\nThe owner is %v.\nThe cluster runs rules %d.\n",
 		m.Version, m.Tolerance, m.Retention, m.Owner, m.Rules)
 	for _, key := range m.Issuers {
@@ -81,10 +90,16 @@ func printMembers(m *change.Members) {
 	rules := m.LatestRules()
 	switch unready := m.NotReady(rules, nil); {
 	case rules == m.Rules:
+		return
 	case len(unready) > 0:
 		fmt.Fprintf(stdout, "Not ready for rules %d:\n  %s\n", rules, strings.Join(unready, "\n  "))
+	case c.Clients != "":
+		fmt.Fprintf(stdout, "Every node, every connected client and every key in %s knows rules %d.\n", c.Clients, rules)
 	default:
 		fmt.Fprintf(stdout, "Every node, and every client that is connected, knows rules %d. The owner raises them with `lockledger members change --rules %[1]d`.\n", rules)
+	}
+	if c.Clients == "" {
+		fmt.Fprintf(stdout, "An idle client may not be connected. To list those too, give --clients the %s that `members change --rules` writes.\n", change.RollName)
 	}
 }
 
@@ -96,13 +111,21 @@ type membersSubmitCommand struct {
 }
 
 // checkReady refuses an order whose rules would shut anybody out. One that the witnesses already have is past refusing.
-func checkReady(ctx context.Context, operator *cluster.Member, order *cluster.File) error {
+func (c *membersSubmitCommand) checkReady(ctx context.Context, operator *cluster.Member, order *cluster.File) error {
 	m, err := change.Poll(ctx, operator)
 	if err != nil || order.MaxRules() <= m.Rules || m.Order != nil && m.Order.Version == order.Version {
 		return err
 	}
+	path, advice := filepath.Join(filepath.Dir(c.Order), change.RollName), ""
+	roll, err := change.LoadRoll(path)
+	if err != nil {
+		return fmt.Errorf("it needs the list of clients that `members change` has written beside it: %w", err)
+	}
+	if m.FindUnseen(ctx, operator, order.MaxRules(), roll); len(m.Unseen) > 0 {
+		advice = fmt.Sprintf("A key is seen at its next call. If no program of an earlier release uses it, you can also delete its line from %s.\n", path)
+	}
 	if unready := m.NotReady(order.MaxRules(), order); len(unready) > 0 {
-		return fmt.Errorf("these are not ready for rules %d:\n  %s\nUpgrade them first, or add --anyway to shut them out", order.MaxRules(), strings.Join(unready, "\n  "))
+		return fmt.Errorf("these are not ready for rules %d:\n  %s\n%sUpgrade them first, or add --anyway to shut them out", order.MaxRules(), strings.Join(unready, "\n  "), advice)
 	}
 	return nil
 }
@@ -117,7 +140,7 @@ func (c *membersSubmitCommand) Run(ctx context.Context) error {
 		return err
 	}
 	if err = order.CheckRules(); err == nil && !c.Anyway && order.Previous != nil && order.MaxRules() > order.Previous.MaxRules() {
-		err = checkReady(ctx, operator, order)
+		err = c.checkReady(ctx, operator, order)
 	}
 	if err == nil {
 		err = change.HandIn(ctx, operator, order)

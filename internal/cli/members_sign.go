@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -126,12 +127,18 @@ func (o OrderFlags) publish(order *change.Draft) error {
 	if err := refuseExisting(path); err != nil {
 		return err
 	}
+	raises := order.MaxRules() > order.Previous.MaxRules()
 	write, err := new(NonceFlag).issue(order.File, joining, order.Signer, o.Out)
 	if err != nil {
 		return err
 	}
 	if err := durable.MakeDir(o.Out); err != nil {
 		return err
+	}
+	if raises {
+		if err := o.listClients(order.File); err != nil {
+			return err
+		}
 	}
 	if err := order.Keep(); err != nil {
 		return err
@@ -149,8 +156,30 @@ func (o OrderFlags) publish(order *change.Draft) error {
 	for _, n := range joining {
 		fmt.Fprintf(stdout, "Copy the files in %s beside the key of %s, and start it without `init`.\n", filepath.Join(o.Out, n.Name), n.Name)
 	}
+	if raises {
+		fmt.Fprintf(stdout, "Keep %s beside the order. It lists the clients that must be ready.\n", change.RollName)
+	}
 	fmt.Fprintf(stdout, "It takes effect once an operator runs: lockledger members submit --profile DIR %s\n", oneWord(path))
 	return nil
+}
+
+// listClients writes the keys that an order for later rules could shut out.
+func (o OrderFlags) listClients(order *cluster.File) error {
+	keys, err := ownerdir.Enrolled(o.Owner, order)
+	if err != nil {
+		return err
+	}
+	var roll []change.Enrolled
+	for _, key := range keys {
+		e, err := ownerdir.LastEnrolment(o.Owner, order, key)
+		if err != nil {
+			return err
+		}
+		if standingOf(order, &e) == valid && !ownerdir.HasOrder(o.Owner, key) {
+			roll = append(roll, change.Enrolled{Key: key, Who: e.Role + " " + oneWord(cmp.Or(e.Name, "-"))})
+		}
+	}
+	return change.SaveRoll(filepath.Join(o.Out, change.RollName), roll)
 }
 
 type membersWithdrawCommand struct{ OrderFlags }

@@ -73,4 +73,6 @@ func (c *Census) Oldest(most int) []Linked {
 type Counter interface {
 	// Count covers the links of all clients but one.
 	Count(but Peer) Census
+	// Sightings are the process's.
+	Sightings() *Sightings
 }

@@ -78,7 +78,7 @@ func KeepsToPrefixes(m wire.Message) bool {
 		switch m.Topic {
 		case "locks", "session", "find", "lock", wire.NamesTopic, wire.PinsTopic, wire.DecidedTopic, feed.FrozenTopic, feed.WatchTopic:
 			return true
-		case "status", "coordinators", "members", feed.StoodTopic, KeysTopic, core.CallersTopic, core.ProgramsTopic:
+		case "status", "coordinators", "members", feed.StoodTopic, KeysTopic, core.CallersTopic, core.ProgramsTopic, core.SightedTopic:
 			return true
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
+	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
 
 // This file says which programs a node's clients run, so that an operator can see whom later rules would shut out.
@@ -44,4 +45,19 @@ func (c *Core) programs(asker core.Peer) []core.Linked {
 		}
 	}
 	return all.Oldest(core.MaxPrograms)
+}
+
+// sight answers a query that has a lot of keys with those that have not been seen.
+func (c *Core) sight(q *wire.Query) (lot core.Lot, _ error) {
+	if len(q.Argument) > core.MaxLot<<7 || json.Unmarshal(q.Argument, &lot) != nil || len(lot.Keys) > core.MaxLot {
+		return lot, errors.New("that is no lot of keys")
+	}
+	host, counts := c.env.Env.(core.Counter)
+	if !counts {
+		return lot, nil
+	}
+	if q.Topic == core.SightedTopic {
+		host.Sightings().Note(lot.Rules, lot.Keys...)
+	}
+	return host.Sightings().Unsighted(lot), nil
 }

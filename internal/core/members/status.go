@@ -98,7 +98,7 @@ func (c *Core) Trouble() string {
 func (c *Core) answer(to core.Peer, q *wire.Query) bool {
 	var err error
 	switch {
-	case !slices.Contains([]string{TopicMembers, TopicOrder, core.ProgramsTopic, core.CallersTopic}, q.Topic):
+	case !slices.Contains([]string{TopicMembers, TopicOrder, core.ProgramsTopic, core.CallersTopic, core.SightedTopic, core.UnsightedTopic}, q.Topic):
 		if c.seated() {
 			return false
 		}
@@ -109,6 +109,12 @@ func (c *Core) answer(to core.Peer, q *wire.Query) bool {
 	case q.Topic == core.ProgramsTopic:
 		c.env.Send(to, listing.Response(c.programs(to)))
 		return true
+	case q.Topic == core.SightedTopic || q.Topic == core.UnsightedTopic:
+		var left core.Lot
+		if left, err = c.sight(q); err == nil {
+			c.env.Send(to, listing.Response(left))
+			return true
+		}
 	case q.Topic == core.CallersTopic:
 		err = c.noteCallers(to, q.Argument)
 	case to.Role != cluster.Operator:

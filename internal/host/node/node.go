@@ -194,7 +194,7 @@ func run(ctx context.Context, dir string, o Options, load loader) error {
 	}
 	defer n.watch(ctx, files)()
 	if member.Credential.Role == cluster.Gateway {
-		go ask.TellOfCallers(ctx, member, n.countCallers)
+		go ask.TellOfCallers(ctx, member, n.countCallers, &sh.Sightings)
 	}
 	for look := time.Tick(time.Second); ; {
 		select {

@@ -170,6 +170,9 @@ func (e *env) Count(but core.Peer) (all core.Census) {
 	return all
 }
 
+// Sightings implements core.Counter.
+func (e *env) Sightings() *core.Sightings { return &e.shell.Sightings }
+
 // Count is that of the env. It must be called in the core's turn.
 func (l *Loop) Count() core.Census { return (*env)(l).Count(core.Peer{}) }
 

@@ -265,6 +265,7 @@ func (l *listener) admit(a *arrival, raw net.Conn) {
 		}
 		var verdict answer
 		if loop, peer, verdict = l.place(who, t.ConnectionState().PeerCertificates[0], shard); peer.Role.IsClient() {
+			l.shell.Sightings.Note(from.Rules, who.Key)
 			slot, verdict = l.slots.take(peer)
 		}
 		_, err = t.Write([]byte{byte(verdict)})

@@ -20,6 +20,8 @@ var errClosed = errors.New("the shell is closed")
 
 // Shell runs the cores of one member. It is safe for any number of goroutines.
 type Shell struct {
+	// Sightings has the clients that have dialled it.
+	Sightings core.Sightings
 	// Reached, if set before Run, is told what the cores tell Env.Reached.
 	Reached func(core.Stage, time.Duration)
 	// Lease, if set before Run, is that of a client's sessions. A dead link is then given up in time to renew on a new one.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/core/access"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 )
@@ -76,6 +77,7 @@ type keys struct {
 	member *cluster.Member
 	files  int // that their links may take
 	weight atomic.Int64
+	seen   core.Sightings
 
 	mu      sync.Mutex
 	byCert  map[cluster.Credential]*key

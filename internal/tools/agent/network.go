@@ -63,7 +63,7 @@ func (a *Agent) serveNetwork(accepting, until context.Context, l net.Listener, p
 	defer running.Wait()
 	running.Go(func() { n.keys.review(until) })
 	running.Go(func() { n.watchOwnKey(until, a) })
-	running.Go(func() { ask.TellOfCallers(until, member, n.keys.count) })
+	running.Go(func() { ask.TellOfCallers(until, member, n.keys.count, &n.keys.seen) })
 	for shard := range member.File.Shards {
 		running.Go(func() { n.standing.follow(until, shard) })
 	}

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/lockledger/lockledger"
@@ -18,6 +19,9 @@ func (ks *keys) noteProgram(l *link, said cluster.Program) error {
 	ks.mu.Lock()
 	defer ks.mu.Unlock()
 	l.guest.program = cluster.ProgramOf(said.Release, said.Rules)
+	if k := l.guest.key; k != nil {
+		ks.seen.Note(cmp.Or(said.Rules, cluster.KnownRules), k.Key) // one that names no rules checks no proofs, and is never refused
+	}
 	return l.guest.tooOldFor(ks.member.Newest().File)
 }
 

@@ -3,6 +3,7 @@ package change
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -59,6 +60,11 @@ func (m *Members) NotReady(rules uint16, f *cluster.File) (lines []string) {
 			line += fmt.Sprintf(", behind the gateway or agent with the key %.16s", c.Behind)
 		}
 		lines = append(lines, line)
+	}
+	for _, e := range m.Unseen {
+		if !slices.ContainsFunc(m.Clients, func(c core.Linked) bool { return c.Key == e.Key && c.Rules < rules }) {
+			lines = append(lines, fmt.Sprintf("the key %.16s has not been seen on the new release (%s)", e.Key, e.Who))
+		}
 	}
 	return lines
 }

@@ -30,6 +30,8 @@ type Members struct {
 	Nodes     []Node          `json:"nodes"`
 	// Clients are those that are connected, the oldest programs first. Only Poll fills this in.
 	Clients []core.Linked `json:"clients,omitempty"`
+	// Unseen are enrolled keys that no server has seen with a program that knows the latest rules. Only FindUnseen fills this in.
+	Unseen []Enrolled `json:"unseen,omitempty"`
 	// Behind lists the shards that have yet to certify a batch under this version.
 	Behind []uint16 `json:"shards_behind,omitempty"`
 	// ClientsBehind is the most links with an older file that any one node has.
@@ -86,6 +88,7 @@ func (n Newcomer) String() string {
 type answer struct {
 	members.Status
 	clients []core.Linked // in place of the Status, for core.ProgramsTopic
+	unseen  core.Lot      // likewise, for core.UnsightedTopic
 	node    cluster.Node
 	shard   uint16
 	err     error
@@ -107,9 +110,12 @@ func askAll(ctx context.Context, member *cluster.Member, shards int, q wire.Quer
 				wg.Go(func() {
 					link := ask.To(member, shard, core.Peer{Role: role, N: n}, answerWithin)
 					defer link.Close()
-					if q.Topic == core.ProgramsTopic {
+					switch q.Topic {
+					case core.ProgramsTopic:
 						a.err = link.Query(ctx, q, &a.clients)
-					} else {
+					case core.UnsightedTopic:
+						a.err = link.Query(ctx, q, &a.unseen)
+					default:
 						a.err = link.Query(ctx, q, &a.Status)
 					}
 				})
