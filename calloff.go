@@ -14,6 +14,7 @@ import (
 
 // Every reader of an id takes "called off" to mean that its job never ran. So a call-off first calls off the mark
 // that a first `run --once` would save. If that succeeds, no run has started and none can. Otherwise the id is saved as unclear.
+// Where the job has a gate (see runmarks.Gate), to call that off does as well, and needs only the id's shard.
 
 // CallOff makes sure that a job never runs. Give the id as the job does, with its date.
 // If the job is under way, CallOff waits for its end, as an Apply would.
@@ -54,7 +55,7 @@ func (c *Client) callOff(ctx context.Context, id Lock) error {
 	case err != nil && !errors.Is(err, ErrBusy):
 		return err
 	case c.agents == nil: // or else the agent does this
-		if found, err = runsBy(c.saveID(unproved, firstMark(id), wire.CallOff)); err != nil {
+		if found, err = c.barRuns(unproved, id); err != nil {
 			return err
 		} else if found != noRun {
 			memo = wire.Unclear
@@ -80,10 +81,28 @@ func (c *Client) callOff(ctx context.Context, id Lock) error {
 	return nil
 }
 
+// barRuns calls off the job's gate, and its first mark unless that shows that no run has got so far.
+func (c *Client) barRuns(ctx context.Context, id Lock) (runs, error) {
+	if gate, has := c.gateOf(id); has {
+		if found, err := runsBy(c.saveID(ctx, gate, wire.CallOff)); err != nil || found == noRun {
+			return found, err
+		}
+	}
+	return runsBy(c.saveID(ctx, firstMark(id), wire.CallOff))
+}
+
+func (c *Client) gateOf(id Lock) (_ Lock, has bool) {
+	id.name = runmarks.Gate(c.member.File, id.name)
+	return id, id.name != ""
+}
+
 // readRuns asks about the first mark of a job that can no longer start. If never is set, the caller
 // is to hear that it never ran. Without a date that takes a call-off of an unused mark, since only a call-off is told that an id may be forgotten.
 func (c *Client) readRuns(ctx context.Context, id Lock, never bool) (runs, error) {
 	ask := func(ctx context.Context) error {
+		if gate, has := c.gateOf(id); has && errors.Is(c.askAsAnyJob(ctx, wire.Try, gate), ErrCalledOff) {
+			return nil
+		}
 		err := c.askAsAnyJob(ctx, wire.Acquire, firstMark(id))
 		if (err == nil || errors.Is(err, ErrFull)) && never && id.issued == 0 {
 			err = c.saveID(ctx, firstMark(id), wire.CallOff)

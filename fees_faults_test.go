@@ -33,13 +33,15 @@ type cutBank struct {
 }
 
 // newCutBank has the first rules with posts, under which only the client guards the shards' room.
-func newCutBank(t *testing.T) *cutBank {
+func newCutBank(t *testing.T) *cutBank { return newCutBankUnder(t, uint16(wire.Posts)) }
+
+func newCutBankUnder(t *testing.T, rules uint16) *cutBank {
 	lengthy.Test(t)
 	t.Parallel()
 	dir, b := t.TempDir(), &cutBank{links: map[string][]*netfault.Proxy{}}
 	err := local.CreateAs(dir, local.Options{Witnesses: 5, Coordinators: 1, Shards: 2}, sig.GenerateKey(), func(f *cluster.File) error {
 		all := f.Shards[0].Witnesses
-		f.Shards[0].Witnesses, f.Shards[1].Witnesses, f.Rules = all[:3], all[2:], uint16(wire.Posts)
+		f.Shards[0].Witnesses, f.Shards[1].Witnesses, f.Rules = all[:3], all[2:], rules
 		return nil
 	})
 	if err != nil {

@@ -187,3 +187,17 @@ func TestAFailureIsRecordedInAFreezeAndAfterAnOutage(t *testing.T) {
 		}
 	}
 }
+
+// Some of these ids have a gate, which a call-off would take for all that it needs if the run had not saved it.
+func TestACallOffFindsAStartedRunInAnyShard(t *testing.T) {
+	lengthy.Test(t)
+	r := newRunbook(t, "--shards", "3", "--coordinators", "1")
+	c := open(r.ctx, t, r.profile())
+	for n := range 6 {
+		started, stopped := fmt.Sprint("started-", n), fmt.Sprint("stopped-", n)
+		r.refuses("run --profile @worker --lease 1m --once "+started+" jobs/x -- false", "")
+		wantError(t, c.CallOff(r.ctx, lockledger.Once(started)), lockledger.ErrMayHaveRun)
+		must(t, c.CallOff(r.ctx, lockledger.Once(stopped)))
+		r.refuses("run --profile @worker --lease 1m --once "+stopped+" jobs/x -- true", "called off")
+	}
+}

@@ -25,6 +25,7 @@ var (
 type marks struct {
 	client *lockledger.Client
 	id     verbatim
+	gateID verbatim // see runmarks.Gate; it counts as the mark with the number 0
 	date   IssuedFlag
 	lock   *lockledger.Grant // the job's, under which a run writes them; nil while it waits
 
@@ -33,6 +34,7 @@ type marks struct {
 	inDoubt bool // this run's start follows one that has no ending
 	// next is the mark of this run's start, and failure the one after it. That is held from before the start, so that a shard which fills or freezes meanwhile still takes it.
 	next, failure *lockledger.Grant
+	gate          *lockledger.Grant // held with them, unless it needs no saving
 }
 
 func markName(id verbatim, n int) verbatim { return verbatim(runmarks.Name(string(id), n)) }
@@ -58,15 +60,45 @@ func (m *marks) reserveDuring(ctx context.Context, wait func() error) error {
 
 // takeBoth takes the two marks after the last. If that is a start, it needs again.
 func (m *marks) takeBoth(ctx context.Context, again bool) (err error) {
-	for m.failure == nil || m.failure.Remaining() == 0 || m.next.Remaining() == 0 {
+	for m.failure == nil || m.failure.Remaining() == 0 || m.next.Remaining() == 0 || m.gate != nil && m.gate.Remaining() == 0 {
 		m.release(ctx)
 		if m.next, err = m.takeNext(ctx); err != nil {
 			return err
 		} else if m.last.Started && !again {
 			return errMayHaveRun
+		} else if err := m.takeGate(ctx); err != nil {
+			return err
 		}
 		// It is found saved only if a restore has left a hole, since one shard's archive ended before another's.
 		if m.failure, err = m.take(ctx, m.last.Number+2, m.client.TryAcquire); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// takeGate takes the gate of a job that has no mark yet.
+func (m *marks) takeGate(ctx context.Context) (err error) {
+	if m.gateID == "" || m.last.Number > 0 {
+		return nil
+	}
+	m.gate, err = m.take(ctx, 0, m.client.TryAcquire)
+	return err
+}
+
+// isUsed reports whether a gate has been saved by any job, after which a call-off goes by the first mark.
+func isUsed(err error) bool {
+	return errors.Is(err, lockledger.ErrAlreadyCommitted) || errors.Is(err, lockledger.ErrJobFailed) || errors.Is(err, lockledger.ErrIDReused) || errors.Is(err, lockledger.ErrCondition)
+}
+
+// saveGate comes before the first mark.
+func (m *marks) saveGate(ctx context.Context) error {
+	for m.gate != nil {
+		err := m.gate.MarkDone(ctx)
+		if m.gate = nil; mustRetake(err) {
+			err = m.takeGate(ctx)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -77,6 +109,8 @@ func (m *marks) takeBoth(ctx context.Context, again bool) (err error) {
 // It reads until waiting ends. The write has a context of its own, since giving up on it would leave the job in doubt.
 func (m *marks) start(waiting, writing context.Context, again bool) (repeat bool, err error) {
 	if err := m.takeBoth(waiting, again); err != nil {
+		return false, err
+	} else if err := m.saveGate(writing); err != nil {
 		return false, err
 	} else if m.lock.Remaining() == 0 {
 		return false, errLostUnstarted
@@ -146,12 +180,12 @@ func (m *marks) confirmCallOff(ctx context.Context, calledOff error) error {
 
 // release gives up the marks that are held. It does not wait for that.
 func (m *marks) release(ctx context.Context) {
-	for _, g := range []*lockledger.Grant{m.next, m.failure} {
+	for _, g := range []*lockledger.Grant{m.next, m.failure, m.gate} {
 		if g != nil {
 			go g.Release(ctx) //nolint:errcheck // it goes back, however that ends
 		}
 	}
-	m.next, m.failure = nil, nil
+	m.next, m.failure, m.gate = nil, nil, nil
 }
 
 // takeNext takes the mark after the last.
@@ -172,7 +206,7 @@ type acquiring func(context.Context, ...lockledger.Lock) (*lockledger.Grant, err
 // take returns a grant of the nth mark, or else notes that it is saved and returns nil.
 func (m *marks) take(ctx context.Context, n int, acquire acquiring) (*lockledger.Grant, error) {
 	g, err := m.request(ctx, n, acquire)
-	if m.last.Note(n, err) {
+	if n == 0 && isUsed(err) || n > 0 && m.last.Note(n, err) {
 		return nil, nil
 	}
 	return g, err
@@ -191,8 +225,12 @@ func (m *marks) request(ctx context.Context, n int, acquire acquiring) (g *lockl
 			}
 		}(m.lock.Lost())
 	}
+	name := markName(m.id, n)
+	if n == 0 {
+		name = m.gateID
+	}
 	err = patient.Insist(asRun(ctx), func(ctx context.Context) (err error) {
-		g, err = acquire(ctx, m.date.dated(markName(m.id, n)))
+		g, err = acquire(ctx, m.date.dated(name))
 		return err
 	})
 	if m.lock != nil && m.lock.Remaining() == 0 {

@@ -11,6 +11,7 @@ import (
 	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/host/foreseen"
 	"github.com/lockledger/lockledger/internal/host/patient"
+	"github.com/lockledger/lockledger/internal/host/runmarks"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 	"github.com/lockledger/lockledger/internal/tools/guard"
 )
@@ -78,7 +79,7 @@ func (c *runCommand) explainUnmarked(w *waiter, err error) error {
 
 // runOnce runs the job between the mark of its start and the record of its end.
 func (c *runCommand) runOnce(ctx context.Context, w *waiter, run func(g *lockledger.Grant, env map[string]any) guard.End) error {
-	m := &marks{client: w.client, id: *c.Once, date: c.IssuedFlag}
+	m := &marks{client: w.client, id: *c.Once, gateID: verbatim(runmarks.Gate(w.member.File, string(*c.Once))), date: c.IssuedFlag}
 	repeat, err := c.markStart(ctx, w, m)
 	if err != nil {
 		return err

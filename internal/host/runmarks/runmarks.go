@@ -23,6 +23,30 @@ func Name(id string, n int) string {
 	return fmt.Sprintf("%s#run-%d", id, n)
 }
 
+// mostGateTries misses a shard of 64 once in 10^27 ids.
+const mostGateTries = 4096
+
+// Gate names an id in the job's own shard that a run saves before its first mark, so that a call-off
+// which finds it unused needs no other shard. It is empty if the first mark is in that shard anyway, or if runs save no gate.
+//
+// They do only in a cluster that has had gates from its start. Any other may have marks from before, which no gate would show.
+func Gate(f *cluster.File, id string) string {
+	first := f
+	for first = range f.Line { //nolint:revive // the last one counts
+	}
+	shardOf := func(id string) uint16 { return f.ShardOf([]byte(wire.OncePrefix + id)) }
+	home := shardOf(id)
+	if f.Incarnation > 0 || !wire.WaitingRunsHoldMarks.In(first.MaxRules()) || shardOf(Name(id, 1)) == home {
+		return ""
+	}
+	for n := range mostGateTries {
+		if name := fmt.Sprintf("%s.%d", Name(id, 0), n); shardOf(name) == home {
+			return name
+		}
+	}
+	return ""
+}
+
 // Last is the highest mark that is known to be saved.
 type Last struct {
 	Number  int // zero if there is none
