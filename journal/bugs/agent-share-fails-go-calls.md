@@ -12,4 +12,4 @@
 
 **Cost.** A call can wait behind its own stream's waiters.
 
-**What is left.** The packages, and Go workers of 0.6.0, do not count bytes, so one that has over 32 MiB waiting is still refused. So is any request once all streams keep 256 MiB.
+**What is left.** Workers of 0.6.0 do not count bytes, so one that has over 32 MiB waiting is still refused. So is any request once all streams keep 256 MiB. [The packages followed later](packages-overfill-the-agents-line.md).

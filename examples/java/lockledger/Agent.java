@@ -156,7 +156,7 @@ public final class Agent implements AutoCloseable {
     Stream stream = network.stream(deadline);
     List<Cluster> then = network.profile.trust.files();
     Bytes options = Wire.withTurn(options(job.once(), null, false).apply(nonce), turn);
-    var sent = stream.start(Wire.APPLY, Bytes.join(options, Wire.records(Wire.APPLY, claims)), null);
+    var sent = stream.start(Wire.APPLY, Bytes.join(options, Wire.records(Wire.APPLY, claims)), null, claims.size());
     return () -> {
       Checked before = last.getAndSet(null);
       Stream.Answer answer = stream.await(sent, deadline);
@@ -335,7 +335,7 @@ public final class Agent implements AutoCloseable {
       Stream stream = null;
       try {
         stream = network.stream(deadline);
-        Done done = tryAt(stream, kind, form, body, deadline);
+        Done done = tryAt(stream, kind, form, body, records.size(), deadline);
         network.note(stream, true);
         return done;
       } catch (AgentException e) {
@@ -352,12 +352,12 @@ public final class Agent implements AutoCloseable {
     }
   }
 
-  private Done tryAt(Stream stream, int kind, Form form, Function<Bytes, Bytes> body, long deadline)
+  private Done tryAt(Stream stream, int kind, Form form, Function<Bytes, Bytes> body, int records, long deadline)
       throws AgentException {
     Bytes nonce = Wire.newNonce();
     var checked = new Checked(network.profile.trust, form, nonce);
     List<Cluster> then = network.profile.trust.files();
-    Stream.Answer answer = stream.call(kind, body.apply(nonce), null, deadline);
+    Stream.Answer answer = stream.await(stream.start(kind, body.apply(nonce), null, records), deadline);
     try {
       new Judge(network, stream, kind, checked, nonce).require(answer, proof -> checked.check(then, proof));
       if (answer.hold() != null && answer.hold().stale) {

@@ -43,6 +43,8 @@ final class Stream {
    * them. To count calls until their own answers would count those that wait for locks.
    */
   private static final int WINDOW = 512;
+  /** The agent refuses requests while so many bytes of them wait, and a refusal leaves a write's outcome unknown. */
+  private static final int MAX_UNDER_WAY = 32 << 20;
   /** For the calls that their callers cannot limit. */
   static final long BRIEF_MS = 5000;
   static final ScheduledThreadPoolExecutor TIMER = new ScheduledThreadPoolExecutor(1, Apart::daemon);
@@ -85,6 +87,8 @@ final class Stream {
     final Hold hold;
     Bytes body; // until it is sent
     long sent;
+    /** What a new call adds to the bytes under way. */
+    int weight;
     Hold granted;
 
     Call(int kind, int number, Bytes body, Hold hold) {
@@ -121,7 +125,7 @@ final class Stream {
   private final Future<?> ticker;
   private volatile long heard = Clock.now();
   private final AtomicInteger quietTicks = new AtomicInteger();
-  private int number, room = WINDOW;
+  private int number, room = WINDOW, underWay;
   /** The room that the answer of a Stamp will give back, or zero. */
   private int marked;
   private String ending;
@@ -139,15 +143,15 @@ final class Stream {
 
   /** Makes a call, and waits until a time by System.nanoTime. One that is given up gets no grant. */
   Answer call(int kind, Bytes body, Hold hold, long deadline) throws AgentException {
-    return await(start(kind, body, hold), deadline);
+    return await(start(kind, body, hold, 0), deadline);
   }
 
-  /** Is the first half of call. */
-  CompletableFuture<Answer> start(int kind, Bytes body, Hold hold) throws AgentException {
+  /** Is the first half of call. It takes how many records a new call has. */
+  CompletableFuture<Answer> start(int kind, Bytes body, Hold hold, int records) throws AgentException {
     if (Thread.currentThread().isInterrupted() && !insists(kind, hold)) {
       throw new AgentException(Code.CANCELED, "the thread is interrupted");
     }
-    return submit(kind, body, hold);
+    return submit(kind, body, hold, records);
   }
 
   /** Is the second. */
@@ -176,7 +180,11 @@ final class Stream {
   }
 
   /** Starts a call. It takes the grant that the call is about, or null. */
-  synchronized CompletableFuture<Answer> submit(int kind, Bytes body, Hold hold) {
+  CompletableFuture<Answer> submit(int kind, Bytes body, Hold hold) {
+    return submit(kind, body, hold, 0);
+  }
+
+  private synchronized CompletableFuture<Answer> submit(int kind, Bytes body, Hold hold, int records) {
     if (ending != null) {
       return CompletableFuture.failedFuture(AgentException.unanswered(false, "cannot reach the agent: " + ending));
     }
@@ -196,6 +204,7 @@ final class Stream {
     } else if (hold != null || kind == Wire.HELLO || kind == Wire.STAMP || kind == Wire.HAND_OVER) {
       send(call);
     } else {
+      call.weight = body.size() + 128 * (2 + records); // for itself, an id and each record
       line.add(call);
       fillWindow();
     }
@@ -229,7 +238,12 @@ final class Stream {
 
   private synchronized void fillWindow() {
     for (var waiting = line.iterator(); probe == null && room > 0 && waiting.hasNext(); room--) {
-      send(waiting.next());
+      Call next = waiting.next();
+      if (underWay > 0 && underWay + next.weight > MAX_UNDER_WAY) {
+        break;
+      }
+      underWay += next.weight;
+      send(next);
       waiting.remove();
     }
     if (marked == 0 && room <= WINDOW / 2) {
@@ -273,6 +287,7 @@ final class Stream {
       sendEndingOf(call.hold);
     } else if (line.remove(call) || endings.remove(call)) {
       calls.remove(call.number);
+      fillWindow(); // smaller calls may have waited behind it
     } else if (call.hold == null) {
       send(Wire.CANCEL, call.number, Bytes.EMPTY);
     }
@@ -351,8 +366,11 @@ final class Stream {
         noteDone(call, body);
       }
       calls.remove(own);
+      underWay -= call.weight;
       if (call == probe) {
         resume();
+      } else if (!line.isEmpty()) {
+        fillWindow();
       }
     } else if (failed) {
       AgentException refusal = Wire.failure(body).error();

@@ -31,6 +31,8 @@ _HELLO_NUMBER = 1
 # So many new calls may be ahead of a renewal, commit or release. A Stamp's answer shows that the agent has read them,
 # and this process the answers before it. To count calls until their own answers would count those that wait for locks.
 _WINDOW = 512
+# The agent refuses requests while so many bytes of them wait, and a refusal leaves a write's outcome unknown.
+_MAX_UNDER_WAY = 32 << 20
 _STAMP = Request("Stamp", {})
 
 
@@ -72,12 +74,13 @@ class Hold:
 class Call:
     """A call under way. `answer` gets the kind and body of the agent's message."""
 
-    __slots__ = "request", "number", "body", "hold", "answer", "sent"
+    __slots__ = "request", "number", "body", "hold", "answer", "sent", "weight"
 
     def __init__(self, request: Request, number: int, body: bytes, hold: Hold | None, answer: Any) -> None:
         self.request, self.number, self.body, self.hold = request, number, body, hold
         self.answer: asyncio.Future[tuple[int, bytes]] | None = answer  # None if nobody waits
         self.sent = 0.0
+        self.weight = 0  # its part of the bytes under way, once it has left the line
 
     def insists(self) -> bool:
         """Reports whether it is sent even if its caller gives up: a release, or an ending that keeps an id from reuse.
@@ -115,6 +118,7 @@ class Stream(asyncio.Protocol):
         self._line: deque[Call] = deque()  # new calls that wait for room
         self._flush_is_due = False
         self._room = _WINDOW
+        self._under_way = 0
         self._marker, self._marked = 0, 0  # a Stamp's number, and the room that its answer gives back
         self._number = _HELLO_NUMBER
         self._probe = _HELLO_NUMBER  # no call is sent until this Hello or Stamp is answered
@@ -173,11 +177,20 @@ class Stream(asyncio.Protocol):
         if request.kind == wire.HAND_OVER:  # the agent may be admitted only after it
             self._send_at_once(call)
             return call
+        (self._outbox if hold else self._line).append(call)
+        self._flush_soon()
+        return call
+
+    def _remove(self, call: Call) -> None:
+        del self._calls[call.number]
+        self._under_way -= call.weight
+        if self._line and self._room:
+            self._flush_soon()
+
+    def _flush_soon(self) -> None:
         if not self._flush_is_due:
             self._flush_is_due = True
             self._loop.call_soon(self._flush)
-        (self._outbox if hold else self._line).append(call)
-        return call
 
     def _send_at_once(self, call: Call) -> None:
         if self._transport and not call.sent:
@@ -203,7 +216,7 @@ class Stream(asyncio.Protocol):
                 if queued.hold is call.hold and queued.number in self._calls:
                     self._send_at_once(queued)
         elif not call.sent:
-            del self._calls[call.number]
+            self._remove(call)
         elif self._transport and not call.hold:
             self._transport.write(wire.message(wire.CANCEL, call.number, b""))
 
@@ -223,8 +236,13 @@ class Stream(asyncio.Protocol):
         if self._probe or not self._transport:
             return
         while self._line and self._room:
-            self._outbox.append(call := self._line.popleft())
-            self._room -= call.number in self._calls
+            if (call := self._line[0]).number in self._calls:
+                weight = len(call.body) + 128 * (2 + len(call.request.locks))  # for itself, an id and each record
+                if self._under_way + weight > _MAX_UNDER_WAY and self._under_way:
+                    break
+                call.weight, self._under_way, self._room = weight, self._under_way + weight, self._room - 1
+                self._outbox.append(call)
+            self._line.popleft()
         calls, at = [call for call in self._outbox if call.number in self._calls and not call.sent], now()
         if not probed and at - self._heard > _FRESH and any(call.request.writes for call in calls):
             return self._send_probe()
@@ -306,7 +324,7 @@ class Stream(asyncio.Protocol):
         ):
             hold.lost = False
             self._forget(hold)
-        del self._calls[call.number]
+        self._remove(call)
         if call.answer and not call.answer.done():
             call.answer.set_result((kind, body))
         elif asked == wire.ACQUIRE and hold and not call.answer:

@@ -24,6 +24,8 @@ const [headSize, maxAnswer, helloNumber] = [9, 2 ** 31, 1];
  * and this process the answers before it. To count calls until their own answers would count those that wait for locks.
  */
 const windowSize = 512;
+/** The agent refuses requests while so many bytes of them wait, and a refusal leaves a write's outcome unknown. */
+const maxUnderWay = 32 << 20;
 /** These take no signal from their callers. */
 const brief = [kinds.Release, kinds.HandOver];
 const release = new Request("Release", {});
@@ -55,6 +57,8 @@ export interface Hold {
 export class Call {
   /** When it was sent, or zero. */
   sent = 0;
+  /** Its part of the bytes under way, once it has left the line. */
+  weight = 0;
   ticks = 0;
   failed = false;
   /** Nobody waits if it is not set. */
@@ -113,6 +117,7 @@ export class Stream {
   readonly #line: Call[] = [];
   #flushIsDue = false;
   #room = windowSize;
+  #underWay = 0;
   /** A Stamp's number, and the room that its answer gives back. */
   #marker = 0;
   #marked = 0;
@@ -173,6 +178,18 @@ export class Stream {
 
   #queue(call: Call): void {
     (call.hold ? this.#outbox : this.#line).push(call);
+    this.#flushSoon();
+  }
+
+  #remove(call: Call): void {
+    this.#calls.delete(call.number);
+    this.#underWay -= call.weight;
+    if (this.#line.length > 0 && this.#room > 0) {
+      this.#flushSoon();
+    }
+  }
+
+  #flushSoon(): void {
     if (!this.#flushIsDue) {
       this.#flushIsDue = true;
       setImmediate(() => this.#flush());
@@ -195,7 +212,7 @@ export class Stream {
         this.#sendAtOnce(queued);
       }
     } else if (!call.sent) {
-      this.#calls.delete(call.number);
+      this.#remove(call);
     } else if (!call.hold) {
       this.socket.write(message(kinds.Cancel, call.number, ""), "latin1");
     }
@@ -215,16 +232,26 @@ export class Stream {
     return this.#number;
   }
 
+  /** Moves a new call to the outbox, if there is room for it. */
+  #takeRoom(call: Call): boolean {
+    const weight = call.body.length + 128 * (2 + call.request.locks.length); // for itself, an id and each record
+    if (this.#room === 0 || (this.#underWay > 0 && this.#underWay + weight > maxUnderWay)) {
+      return false;
+    }
+    call.weight = weight;
+    this.#underWay += weight;
+    this.#room--;
+    this.#outbox.push(call);
+    return true;
+  }
+
   #flush(probed = false): void {
     this.#flushIsDue = false;
     if (this.#probe || this.socket.destroyed) {
       return;
     }
-    while (this.#room > 0 && this.#line.length > 0) {
-      const next = this.#line.splice(0, this.#room).filter((call) => this.#calls.has(call.number));
-      this.#outbox.push(...next);
-      this.#room -= next.length;
-    }
+    const staying = this.#line.findIndex((call) => this.awaits(call) && !this.#takeRoom(call));
+    this.#line.splice(0, staying < 0 ? this.#line.length : staying);
     const calls = this.#outbox.filter((call) => this.#calls.has(call.number) && !call.sent);
     if (!probed && recently() - this.#heard > freshMs && calls.some((call) => call.request.writes)) {
       this.#sendProbe();
@@ -357,7 +384,7 @@ export class Stream {
     } else if (hold && !(failed && ["invalid_argument", "resource_exhausted"].includes(failure(body).error.code))) {
       this.#forget(hold, false);
     }
-    this.#calls.delete(number);
+    this.#remove(call);
     if (call.waiter) {
       call.waiter.resolve(body);
     } else {

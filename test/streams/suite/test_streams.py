@@ -278,6 +278,26 @@ class StreamTest(Rig):
         refused = [(how, "incomplete", "job-failed") for how in ("half", "idle")]
         self.each(case, [*refused, ("declines", "ok", "already_exists")], PACKAGES)
 
+    def test_a_worker_sends_no_more_than_its_agent_lets_wait(self) -> None:
+        async def case(client: Client) -> None:
+            def withhold(answer: Answer) -> None:
+                withheld.append(answer)
+                answer.worker.write(wire.message(wire.LOST, OWN_NUMBER, b""))  # a Stamp is behind all the writes
+
+            withheld: list[Answer] = []
+            client.agent.scripts[wire.APPLY] = withhold
+            flood, sent = asyncio.ensure_future(client.expect("ok", "flood", client.name, timeout=120)), 0
+            while not flood.done() and (not sent or sent < client.agent.asked.count(wire.APPLY)):
+                sent = client.agent.asked.count(wire.APPLY)
+                await asyncio.sleep(1)
+            del client.agent.scripts[wire.APPLY]
+            for answer in withheld:
+                answer.send()
+            await flood
+            assert sent * 60_000 <= 32 << 20, f"{sent} writes were under way"
+
+        self.each(case)
+
     def test_a_watch_peeks_though_its_agent_reports_nothing(self) -> None:
         async def case(client: Client) -> None:
             client.agent.scripts[wire.OTHER] = withholding

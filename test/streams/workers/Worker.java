@@ -3,8 +3,10 @@ import java.io.InputStreamReader;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import lockledger.Agent;
 import lockledger.AgentException;
@@ -58,6 +60,17 @@ final class Worker {
       case "close" -> agent.close();
       case "get" -> agent.read(name);
       case "apply" -> agent.apply(Change.add(name, 1));
+      case "flood" -> {
+        var writes = new ArrayList<FutureTask<?>>();
+        for (int n = 0; n < 600; n++) {
+          Change change = Change.put(name + "/" + n, new byte[60_000]);
+          writes.add(new FutureTask<>(() -> agent.apply(change)));
+          new Thread(writes.get(n)).start();
+        }
+        for (FutureTask<?> write : writes) {
+          write.get();
+        }
+      }
       case "call-off" -> agent.callOff(once(name));
       case "update" -> {
         String[] names = other.isEmpty() ? new String[] {name} : new String[] {name, name + "/second"};

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/host/profiles"
 )
@@ -95,6 +97,15 @@ func (c *client) call(ctx context.Context, verb, name, other string) (err error)
 		_, err = c.Get(ctx, name)
 	case "apply":
 		_, err = c.Apply(ctx, lockledger.Add(name, 1))
+	case "flood":
+		var writes errgroup.Group
+		for n := range 600 {
+			writes.Go(func() error {
+				_, err := c.Apply(ctx, lockledger.Put(fmt.Sprint(name, "/", n), make([]byte, 60_000)))
+				return err
+			})
+		}
+		err = writes.Wait()
 	case "call-off":
 		err = c.CallOff(ctx, lockledger.Once(name))
 	case "update":

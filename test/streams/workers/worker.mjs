@@ -19,6 +19,10 @@ async function run(client, signal, verb, name = "", other = "") {
   const jobs = [name, other].map((n) => ({ once: name + n, changes: [{ name: n, add: 1n }] }));
   if (verb === "get") await agent.get([name], signal);
   if (verb === "apply") await agent.apply([{ name, add: 1n }], undefined, 0, signal);
+  if (verb === "flood") {
+    const write = (_, n) => agent.apply([{ name: `${name}/${n}`, text: "x".repeat(60_000) }], undefined, 0, signal);
+    await Promise.all(Array.from({ length: 600 }, write));
+  }
   if (verb === "call-off") await agent.callOff(name, 0, signal);
   if (verb === "update") {
     const exclusive = other ? [name, `${name}/second`] : [name];

@@ -37,6 +37,10 @@ async def run(client: str, timeout: float, verb: str, name: str = "", other: str
             await agent.get([name], timeout)
         case "apply":
             await agent.apply([{"name": name, "add": 1}], None, 0, timeout=timeout)
+        case "flood":
+            await asyncio.gather(
+                *(agent.apply([{"name": f"{name}/{n}", "text": "x" * 60_000}], timeout=timeout) for n in range(600))
+            )
         case "call-off":
             await agent.call_off(name, 0, timeout=timeout)
         case "update":

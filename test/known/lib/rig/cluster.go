@@ -137,3 +137,11 @@ func Open(options ...lockledger.Option) *lockledger.Client {
 	quiet := lockledger.WithLogger(slog.New(slog.DiscardHandler))
 	return Must(lockledger.Open(context.Background(), os.Getenv("LOCKLEDGER_PROFILE"), append(options, quiet)...))
 }
+
+// EnrolAgent returns the profile of a new agent.
+func (c *Cluster) EnrolAgent() string {
+	const name = "agent"
+	Must(Run("enrol", "--owner", "owner", "--role", "worker", "--name", name, "--key", keygen(name), "--out", "public/"+name))
+	install(name)
+	return name
+}
