@@ -78,8 +78,8 @@ GLOBL constants<>(SB), RODATA|NOPTR, $32
 	VPSLLQ $3, high, high   \
 	VPADDQ high, low, low
 
-// func multiply(product, a, b *eight)
-TEXT ·multiply(SB), NOSPLIT, $0-24
+// func multiplyEight(product, a, b *numbers)
+TEXT ·multiplyEight(SB), NOSPLIT, $0-24
 	MOVQ a+8(FP), SI
 	MOVQ b+16(FP), DX
 	MOVQ product+0(FP), DI
@@ -127,8 +127,8 @@ TEXT ·multiply(SB), NOSPLIT, $0-24
 	VPADDQ    twiceP, Z0, Z0        \
 	VPSUBQ    Z1, Z0, difference
 
-// func addSub(a, b *eight)
-TEXT ·addSub(SB), NOSPLIT, $0-16
+// func addSubEight(a, b *numbers)
+TEXT ·addSubEight(SB), NOSPLIT, $0-16
 	MOVQ a+0(FP), SI
 	MOVQ b+8(FP), DX
 	CONSTANTS
@@ -154,8 +154,8 @@ TEXT ·addSub(SB), NOSPLIT, $0-16
 	VMOVDQU64 Z2, at(SI)     \
 	VMOVDQU64 Z3, at(DX)
 
-// func swap(a, b *eight, lanes uint16)
-TEXT ·swap(SB), NOSPLIT, $0-18
+// func swapEight(a, b *numbers, lanes uint16)
+TEXT ·swapEight(SB), NOSPLIT, $0-18
 	MOVQ  a+0(FP), SI
 	MOVQ  b+8(FP), DX
 	KMOVW lanes+16(FP), K1
@@ -206,8 +206,8 @@ TEXT ·swap(SB), NOSPLIT, $0-18
 	PREFETCHT0 95(address)         \
 	MOVQ       (8*i)(SI), address
 
-// func spread(to *[3]eight, now, later *[8]*addend)
-TEXT ·spread(SB), NOSPLIT, $0-24
+// func spreadEight(to *[3]numbers, now, later *[8]*addend)
+TEXT ·spreadEight(SB), NOSPLIT, $0-24
 	MOVQ to+0(FP), DI
 	MOVQ now+8(FP), SI
 	MOVQ later+16(FP), R12
