@@ -24,6 +24,10 @@ const (
 	longRound = 55 * time.Millisecond
 	// In a crowd, reads wait for company only while rounds are longer than this. A shorter round shows no queue, however quick the idle shard is.
 	busyRound = 3 * time.Millisecond
+	// In a crowd, a read or its release waits at most this long for company.
+	longestRide = 2 * longRound
+	// A session remembers for one to two times this long how many calls it has had under way at once.
+	callsRemembered = 2 * time.Second
 	// A write waits for credit at most this long before it asks for its locks without any. Witnesses let no request pass a write that is a second older.
 	longestUnplaced = 750 * time.Millisecond
 	// It goes up to this much sooner in a frame that is leaving anyway, since a frame for each would fill the thin link that they wait for.

@@ -39,7 +39,7 @@ func FuzzDecode(f *testing.F) {
 		&wire.Completion{Header: b.Header, Grants: make([]wire.Contested, 2)}, &wire.Echo{Shown: &b.Header},
 		&wire.Named{Frames: make([]wire.FrameName, 2)}, &wire.FetchFrame{}, &wire.Copies{}, &wire.Lacks{Frames: make([]wire.Fingerprint, 2)}, &wire.Kept{}, &wire.Stamped{},
 		&wire.Inquiry{Frames: []wire.Inquired{{Sends: []wire.LatestSend{{Name: []byte("a")}}}}}, &wire.Clearance{Frames: make([]wire.Cleared, 2)},
-		&wire.Sightings{List: []wire.Sighting{{Accusation: []byte("a")}}},
+		&wire.Sightings{List: []wire.Sighting{{Accusation: []byte("a")}}}, &wire.Hurry{Op: 1},
 		&wire.Abridged{Gaps: []wire.Gap{{Before: []byte{1}}}},
 		&wire.FetchChanges{Kind: wire.NextPage, Prefix: []byte{1}}, &wire.Changes{Page: []byte{1}},
 		&l.RoomNotices(true)[0], &wire.Status{Room: wire.Room{Short: true}},

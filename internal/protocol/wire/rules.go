@@ -213,6 +213,8 @@ const (
 	OpensLeaveRoom Feature = 6
 	// UnmadeHomesAreOpen answers Busy to an IsOpen for a request that its session has yet to make.
 	UnmadeHomesAreOpen Feature = 6
+	// HurriedReaders has the leader of a crowd send Hurry.
+	HurriedReaders Feature = 6
 	// PeeksTimed has audits and claims count peeks as reads. Earlier logs give the counts that they always have.
 	PeeksTimed Feature = 6
 	// DatedSends lets a record's send times follow the batch's date, which witnesses check, where log time is stale.
