@@ -30,3 +30,21 @@ As before, the tables only ever accept, and the library decides whatever they do
 | each of 60 such frames | 25, 28 | 9.8, 8.0 |
 
 Of a certificate's time, 61% is now in the lanes, 22% is the one inversion, and 11% is the challenges' hashes. An inversion in variable time would save about a seventh, for 100 lines.
+
+## Four lanes of AVX2
+
+The quiet machines on which we time crowds have no IFMA. There a certificate was 15% of a client's time with 250 clients, and frames' signatures 22% of the leader's.
+So the same four functions now exist for AVX2, whose multiplier reads 32 bits: a number has ten limbs, and a register four lanes. The formula and the dealing of terms are shared.
+A sum or difference is never carried, since each is of two products and goes straight into another.
+
+These are µs on one core of a quiet AMD EPYC without IFMA, in one run each.
+
+| | one addition at a time | four lanes |
+|---|---|---|
+| a certificate | 31.8 | 25.0 |
+| one frame of a key that signs often | 16.7 | 13.6 |
+| one frame among 1,000 keys | 18.8 | 14.5 |
+| each of 60 such frames | 14.6 | 9.4 |
+
+**A wrong guess:** by counting instructions we expected a certificate in about half the time. Three signatures fill four lanes only if they are split, and joining the lanes, the inversion and the hashes gain nothing.
+On a busy Intel Xeon with IFMA switched off, a certificate gained only 6 to 10%, and 60 frames 25 to 30%. We did not time the change by itself under a crowd. By the profiles it is worth about 3% of all processor time there.
