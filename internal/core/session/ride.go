@@ -2,6 +2,7 @@ package session
 
 import (
 	"cmp"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -17,13 +18,15 @@ const (
 	blindSpacings = 4
 	// A call waits for at most this part of the time to its deadline, since its release may wait too.
 	rideShare = 4
+	// A session remembers so many wanted requests. One with more sends frames often anyway.
+	maxWanted = 16
 )
 
 // ride is what ends that wait early.
 type ride struct {
 	pressed bool          // a call that is more than a read has come since the last frame
 	by      time.Duration // the first of the waiting calls' limits, or zero
-	wanted  uint64        // the last request that a write was said to wait for
+	wanted  []uint64      // held requests that a write is said to wait for
 	calls   peak          // those under way at once
 	// A call with an earlier deadline than this needs a turn. Any goroutine may read it.
 	patientFrom atomic.Int64
@@ -54,7 +57,7 @@ func (r *Request) onlyReads() bool {
 
 // join is given each request that is to be sent, and again when its end is.
 func (d *ride) join(r *Request) {
-	d.pressed = d.pressed || !r.onlyReads() || r.closing != 0 && (r.closing != wire.Release || r.awaited || r.wanted)
+	d.pressed = d.pressed || !r.onlyReads() || r.closing != 0 && (r.closing != wire.Release || r.awaited || slices.Contains(d.wanted, r.Op.Number))
 }
 
 // limit is given the deadline of each new call.
@@ -97,6 +100,10 @@ func (s *Session) missingCalls() int {
 // stepRide comes before a turn decides on its frame.
 func (s *Session) stepRide() {
 	o, patientFrom := &s.outbox, time.Duration(0)
+	o.ride.wanted = slices.DeleteFunc(o.ride.wanted, func(op uint64) bool {
+		r := s.requests.Get(op)
+		return r == nil || r.closing != 0
+	})
 	o.ride.calls.note(s.now, len(o.closings)+o.waiting()+len(s.releases)+s.open[reads]+s.open[writes])
 	if wait := s.longestRide(); wait > 0 {
 		patientFrom = s.now + (rideShare+1)*wait
@@ -113,17 +120,11 @@ func (s *Session) MayWait(deadline time.Duration) bool {
 
 // receiveHurry lets a release leave as soon as a write would.
 func (s *Session) receiveHurry(m *wire.Hurry) {
-	if r := s.requests.Get(m.Op); r != nil && m.Session == s.stamp.Session && !r.sent {
-		d := &s.outbox.ride
-		r.wanted, d.wanted, d.pressed = true, m.Op, d.pressed || r.closing != 0
+	switch d, r := &s.outbox.ride, s.requests.Get(m.Op); {
+	case r == nil || m.Session != s.stamp.Session || r.sent:
+	case r.closing != 0:
+		d.pressed = true
+	case len(d.wanted) < maxWanted:
+		d.wanted = append(d.wanted, m.Op)
 	}
-}
-
-// holdsWanted reports whether the next call may be a release for which a write waits.
-func (s *Session) holdsWanted() bool {
-	if s.outbox.ride.wanted == 0 {
-		return false
-	}
-	r := s.requests.Get(s.outbox.ride.wanted)
-	return r != nil && r.wanted && r.closing == 0
 }
