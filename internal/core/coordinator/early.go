@@ -35,13 +35,14 @@ func (t *term) handOffDue() time.Duration {
 	return t.pacer.Last() + max(batchGap/2, t.pacer.Round()/(maxFlight*3/4))
 }
 
-// invite sends the receipts of a batch that has just been cut. While certificates
-// are overdue it sends none, since a commit that went into an outage would have an unknown outcome.
+// invite tells clients what they can act on in a batch that has just been cut. While certificates
+// are overdue it sends no receipts, since a commit that went into an outage would have an unknown outcome.
 func (c *Coordinator) invite(t *term, f *flight) {
 	if c.routes.inviting > 0 && c.term == t && f.cut-t.flight[0].cut <= 2*t.slow() {
 		c.inviteClients(f)
 		c.inviteGateways(f)
 	}
+	c.hurryReaders()
 }
 
 func (c *Coordinator) inviteClients(f *flight) {
