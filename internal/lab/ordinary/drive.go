@@ -11,6 +11,8 @@ const (
 	transferShare = 0.1
 	grantsPerJob  = 1 + transferShare
 	beat          = 200 * time.Microsecond
+	// One goroutine and one channel can barely start the burst's jobs, and would never catch up after a pause.
+	lanes = 4
 )
 
 type job struct {
@@ -34,28 +36,40 @@ func drive(ctx context.Context, b *bank, workers int, schedule []*phase) error {
 			j.phase.record(j.due)
 		}
 	}
+	begin := time.Now().Add(time.Second / 2) // the workers start meanwhile
+	for _, p := range schedule {
+		p.begin, begin = begin, begin.Add(p.length)
+	}
 	var busy sync.WaitGroup
-	jobs := make(chan job, workers)
+	var queues [lanes]chan job
+	for lane := range queues {
+		queues[lane] = make(chan job, workers/lanes)
+	}
 	for worker := range workers {
 		busy.Go(func() {
-			for j := range jobs {
-				do(j, worker)
+			for j := range queues[worker%lanes] {
+				do(j, worker/lanes)
 			}
 		})
 	}
-	start := func(j job) { jobs <- j }
+	start := func(lane int, j job) { queues[lane] <- j }
 	if workers == 0 {
-		start = func(j job) { busy.Go(func() { do(j, rand.Int()) }) }
+		start = func(_ int, j job) { busy.Go(func() { do(j, rand.Int()) }) }
 	}
-	time.Sleep(time.Second / 2) // the workers start meanwhile
-	begin := time.Now()
 	for _, p := range schedule {
-		if p.begin = begin; running.Err() == nil {
-			p.measure(func() { p.dispatch(start) })
+		if time.Sleep(time.Until(p.begin)); running.Err() == nil {
+			p.measure(func() {
+				var dispatchers sync.WaitGroup
+				for lane := range lanes {
+					dispatchers.Go(func() { p.dispatch(lane, start) })
+				}
+				dispatchers.Wait()
+			})
 		}
-		begin = begin.Add(p.length)
 	}
-	close(jobs)
+	for _, queue := range queues {
+		close(queue)
+	}
 	go func() { busy.Wait(); fail(context.Canceled) }()
 	if <-running.Done(); context.Cause(running) != context.Canceled { //nolint:errorlint // a call's own error may wrap that one
 		return context.Cause(running)
@@ -63,9 +77,9 @@ func drive(ctx context.Context, b *bank, workers int, schedule []*phase) error {
 	return nil
 }
 
-// dispatch starts a phase's jobs as a Poisson stream.
-func (p *phase) dispatch(start func(job)) {
-	gap := float64(time.Second) * grantsPerJob / float64(p.rate)
+// dispatch starts a lane's jobs as a Poisson stream.
+func (p *phase) dispatch(lane int, start func(int, job)) {
+	gap := float64(time.Second) * grantsPerJob * lanes / float64(p.rate)
 	var now time.Duration
 	for at := gap * rand.ExpFloat64(); at < float64(p.length); at += gap * rand.ExpFloat64() {
 		due := time.Duration(at)
@@ -75,6 +89,6 @@ func (p *phase) dispatch(start func(job)) {
 				now = time.Since(p.begin)
 			}
 		}
-		start(job{p, due, rand.Float64() < transferShare})
+		start(lane, job{p, due, rand.Float64() < transferShare})
 	}
 }
