@@ -64,7 +64,7 @@ type deafRecorder struct{}
 func (deafRecorder) Begin(*feed.Batch) {}
 func (deafRecorder) Add(*feed.Draft)   {}
 
-func newWorkers(b *testing.B, name string) *workers {
+func workersWithoutRecords(b *testing.B, name string) *workers {
 	w := &workers{waiting: map[wire.Ref]*working{}}
 	text, err := os.ReadFile("../../../workloads/" + name + ".json")
 	if err = cmp.Or(err, json.Unmarshal(text, &w.workload)); err != nil {
@@ -72,12 +72,17 @@ func newWorkers(b *testing.B, name string) *workers {
 	}
 	w.traffic = started(b, mix{prefix: "bench/"})
 	w.now = time.Now().UnixNano()
+	w.RecordChanges(deafRecorder{})
+	w.LendToParts()
+	return w
+}
+
+func newWorkers(b *testing.B, name string) *workers {
+	w := workersWithoutRecords(b, name)
 	for key := range w.Records {
 		w.Restore(&ledger.Kept{Name: strconv.AppendInt([]byte(w.prefix), int64(key), 10), Value: w.valueOf(key, 0), Version: 1})
 	}
 	w.EndRestore()
-	w.RecordChanges(deafRecorder{})
-	w.LendToParts()
 	return w
 }
 
