@@ -7,6 +7,11 @@ import (
 	"unsafe"
 )
 
+const (
+	pageBytes  = 2 << 20
+	leastBytes = 2 * pageBytes
+)
+
 // Make is make([]T, n).
 func Make[T any](n int) []T {
 	s := make([]T, n)
@@ -27,7 +32,7 @@ func Populate[T any](s []T) {
 // large returns the memory of a slice that is worth huge pages. Go starts one of this size on a page boundary.
 func large[T any](s []T) []byte {
 	size := uintptr(len(s)) * unsafe.Sizeof(s[0])
-	if size < 4<<20 {
+	if size < leastBytes {
 		return nil
 	}
 	return unsafe.Slice((*byte)(unsafe.Pointer(&s[0])), size) //nolint:gosec // only the kernel sees this view

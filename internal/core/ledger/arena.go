@@ -21,6 +21,7 @@ type blob uint64
 // thousand objects to look at and not millions. A page serves one size class at a time.
 type arena struct {
 	runs   [][]byte
+	spare  hugepage.Spare[byte]
 	eager  bool  // each run will be filled at once
 	rank   []int // of each page in its pool
 	idle   []int // pages in no pool
@@ -70,14 +71,18 @@ func (a *arena) alloc(size int, owner slot) blob {
 	return p.blob(n)
 }
 
+// nextRun is how many pages that will have. Runs grow, so that a small ledger stays small and a large one gets huge pages.
+func (a *arena) nextRun() int { return min(1<<min(len(a.runs), 16), pagesInRun) }
+
 func (a *arena) extend(p *pool) {
 	if len(a.idle) == 0 {
-		// Ever larger runs, so that a small ledger stays small and a large one gets huge pages.
-		pages := min(1<<min(len(a.runs), 16), pagesInRun)
+		pages := a.nextRun()
 		for i := range pages {
 			a.idle = append(a.idle, len(a.rank)+pages-1-i)
 		}
-		a.runs, a.rank = append(a.runs, newRun[byte](pages*arenaPage, a.eager)), append(a.rank, make([]int, pagesInRun)...)
+		a.runs, a.rank = append(a.runs, newRun(&a.spare, pages*arenaPage, a.eager)), append(a.rank, make([]int, pagesInRun)...)
+	} else if len(a.idle) == a.nextRun()/8 {
+		a.spare.Prepare(a.nextRun() * arenaPage)
 	}
 	page := a.idle[len(a.idle)-1]
 	a.rank[page], a.idle, p.pages = len(p.pages), a.idle[:len(a.idle)-1], append(p.pages, page)
@@ -123,8 +128,8 @@ func (a *arena) bytes(b blob, n int) []byte {
 	return a.runs[b/run][b%run:][:n:n]
 }
 
-func newRun[T any](n int, eager bool) []T {
-	run := hugepage.Make[T](n)
+func newRun(spare *hugepage.Spare[byte], n int, eager bool) []byte {
+	run := spare.Take(n)
 	if eager {
 		hugepage.Populate(run)
 	}

@@ -77,17 +77,29 @@ func (t *table) bring(records int) {
 func (t *table) runFor(s slot) (_ *run, i int) {
 	n, i := s.place()
 	if n == len(t.runs) {
-		t.addRun(min(int(s)+shortestRun, longestRun))
+		t.addRun()
+	} else if n == len(t.runs)-1 && i == recordsIn(n)/4*3 {
+		t.spare.Prepare(runBytes(n+1, t.nextRoom()))
 	}
 	return &t.runs[n], i
 }
 
-// addRun has other cores bring in a long run, since a first write to each of its pages would stop a batch.
-func (t *table) addRun(records int) {
-	if !t.outline { // whose values must never seem to fit
-		t.room = bestRoom(t.sample())
+func recordsIn(run int) int { return shortestRun << min(run, longestRunBits-shortestRunBits) }
+
+func runBytes(run int, room uint8) int { return recordsIn(run)*(recordSize+int(room)) + mostRoom }
+
+// addRun has other cores bring in a long run, since a first write to each of its pages would stop a batch. Usually they have, as the spare.
+func (t *table) addRun() {
+	n := len(t.runs)
+	t.room = t.nextRoom()
+	t.runs = append(t.runs, run{newRun(&t.spare, runBytes(n, t.room), t.eager || recordsIn(n) == longestRun), t.room})
+}
+
+func (t *table) nextRoom() uint8 {
+	if t.outline { // whose values must never seem to fit
+		return t.room
 	}
-	t.runs = append(t.runs, run{newRun[byte](records*(recordSize+int(t.room))+mostRoom, t.eager || records == longestRun), t.room})
+	return bestRoom(t.sample())
 }
 
 // sample returns some written records, from all over the table's runs.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 	"unsafe"
@@ -191,5 +192,30 @@ func TestRunsThatAreBroughtEarlyServeTheirRecords(t *testing.T) {
 	}
 	if len(table.runs) != 3 {
 		t.Errorf("room for %d records takes %d runs", 6*shortestRun, len(table.runs))
+	}
+}
+
+// Every node grows in the same batch, so the whole shard would wait for that memory.
+func TestAGrowingTableFindsItsLargeRunsReady(t *testing.T) {
+	var table table
+	table.init()
+	random, value := rand.New(rand.NewPCG(1, 2)), make([]byte, 2*mostRoom)
+	ready := func(spare any) bool { return !reflect.ValueOf(spare).Elem().IsZero() }
+	const longCells = 2048 // for each index, which makes 4 MiB
+	cellsSeen := false
+	for n := 0; !cellsSeen; n++ {
+		runs, pages, run, page, cells := len(table.runs), len(table.arena.runs), ready(&table.spare), ready(&table.arena.spare), ready(&table.spareCells)
+		r := table.at(table.ensure(fmt.Append(nil, n), hashed{hash: random.Uint64()}))
+		if n%4 == 0 {
+			table.setValue(r, value)
+		}
+		switch cellsSeen = table.cells[longCells] != nil; {
+		case len(table.runs) > runs && len(table.runs[runs].bytes) >= 4<<20 && !run:
+			t.Fatalf("run %d was not ready", runs)
+		case len(table.arena.runs) > pages && len(table.arena.runs[pages]) >= 4<<20 && !page:
+			t.Fatalf("the arena's run %d was not ready", pages)
+		case cellsSeen && !cells:
+			t.Fatal("the indexes' cells were not ready")
+		}
 	}
 }
