@@ -41,7 +41,7 @@ func TestEveryRecordThatIsWrittenExpands(t *testing.T) {
 	for _, size := range []int{0, 1, 255, 256, 257, 1023, 1024, 1025, 65791, 65792, 128 << 10, 9 << 20, 300} {
 		record := bytes.Repeat([]byte("ledger "), size)[:size]
 		var err error
-		if room, err = Expand(room, packer.EncodeAll(record, nil)); err != nil || !bytes.Equal(room, record) {
+		if room, err = Expand(room, newPacker().EncodeAll(record, nil)); err != nil || !bytes.Equal(room, record) {
 			t.Errorf("%d bytes become %d (%v)", size, len(room), err)
 		}
 	}

@@ -21,6 +21,7 @@ import (
 	"math"
 	"os"
 	"strings"
+	"sync"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -45,20 +46,26 @@ var (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// It cannot fail with these options. The record's own checksum covers a frame.
-var packer, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false), zstd.WithZeroFrames(true))
+// A Writer keeps one encoder. One that all shared would take turns among a history of 8 MB for each core, all of them cold.
+var packers = sync.Pool{New: func() any { return newPacker() }}
+
+// newPacker cannot fail with these options. The record's own checksum covers a frame.
+func newPacker() *zstd.Encoder {
+	packer, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false), zstd.WithZeroFrames(true), zstd.WithEncoderConcurrency(1))
+	return packer
+}
 
 func magic(version int, kind string) string { return fmt.Sprintf("%s%d/%s\n", family, version, kind) }
 
 // Writer makes a file, which appears under its name only once it is whole.
 type Writer struct {
 	// Size is that of the records as they are stored.
-	Size    int64
-	version int
-	packed  []byte
-	file    *durable.File
-	out     *bufio.Writer
-	hash    hash.Hash
+	Size   int64
+	packer *zstd.Encoder // nil unless it compresses
+	packed []byte
+	file   *durable.File
+	out    *bufio.Writer
+	hash   hash.Hash
 }
 
 // Create starts a file for its owner's eyes only, since it will hold values.
@@ -72,7 +79,10 @@ func create(path, kind string, version int) (*Writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &Writer{version: version, file: file, hash: sha256.New()}
+	w := &Writer{file: file, hash: sha256.New()}
+	if version == Compressed {
+		w.packer, _ = packers.Get().(*zstd.Encoder)
+	}
 	w.out = bufio.NewWriterSize(io.MultiWriter(file, w.hash), 1<<20)
 	_, err = w.out.WriteString(magic(version, kind))
 	return w, err
@@ -89,8 +99,8 @@ func CreateNew(path, kind string) (*Writer, error) {
 
 // Add appends a record.
 func (w *Writer) Add(record []byte) error {
-	if w.version == Compressed && len(record) < end {
-		w.packed = packer.EncodeAll(record, w.packed[:0])
+	if w.packer != nil && len(record) < end {
+		w.packed = w.packer.EncodeAll(record, w.packed[:0])
 		record = w.packed
 	}
 	if len(record) >= end {
@@ -117,7 +127,12 @@ func (w *Writer) Commit() (sum sig.Hash, err error) {
 }
 
 // Abort discards the file, unless it has been committed.
-func (w *Writer) Abort() { w.file.Abort() }
+func (w *Writer) Abort() {
+	if w.file.Abort(); w.packer != nil {
+		packers.Put(w.packer)
+		w.packer = nil
+	}
+}
 
 // Reader reads records. Only io.EOF from Next shows that they were all there.
 type Reader struct {
