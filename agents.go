@@ -174,6 +174,7 @@ func (g *Grant) askAgent(ctx context.Context, r *through.Request, how *stream.Ca
 		}
 	}
 	op := &r.Op
+	r.Records = request.Records
 	if op.Verb, op.Claims = request.Op.Verb, g.claims(); op.Verb == wire.Peek {
 		op.Name = op.Claims[0].Name
 	} else if request.IDs != nil {
@@ -188,9 +189,7 @@ func (g *Grant) askAgent(ctx context.Context, r *through.Request, how *stream.Ca
 	} else if request.Watcher = (&relayed{(*watcher)(g), r}); answer != wire.Done {
 		return session.Refusal(op.Verb, answer, r.About)
 	}
-	for i := range r.Tickets {
-		request.Records = append(request.Records, session.RecordOf(&r.Tickets[i].Grant.Item))
-	}
+	request.Records = r.Records
 	g.granted = true
 	return nil
 }

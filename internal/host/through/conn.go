@@ -100,6 +100,7 @@ func (c *conn) dial(ctx context.Context) error {
 		raw.Close()
 		return err
 	}
+	config.Certificates, config.VerifyConnection = nil, nil // they have served, and are a sixth of the objects that each collection visits for a client
 	c.link, err = agentlink.Open(ctx, secured, "")
 	return err
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,7 +25,11 @@ import (
 // Request is an Acquire, Get, Apply or CallOff, with what has been proved of it.
 type Request struct {
 	verify.Call
+	// Records gets those of a grant or a job that is Done. The caller may give it room.
+	Records []session.Record
 
+	glanced  bool          // its proof has passed, but only Records has been kept of it
+	studying sync.Once     // see study
 	until    atomic.Int64  // see Until
 	renewing atomic.Bool   // a renewal has been sent since the last promise
 	runBy    time.Duration // as in session.Request
@@ -44,7 +49,7 @@ func (a *Agents) New() (*Request, *stream.Call) {
 //go:noinline
 func (r *Request) again() *Request {
 	next, how := r.agents.New()
-	next.Op, next.runBy, *how = r.Op, r.runBy, r.call.Call
+	next.Op, next.Records, next.runBy, *how = r.Op, r.Records[:0], r.runBy, r.call.Call
 	return next
 }
 
@@ -171,11 +176,44 @@ func (k *call) judge() {
 	v, a := &k.verdict, k.conn.agents
 	v.now = a.Member.Trusted()
 	trust := verify.Trust{Then: v.then, Now: v.now, Certificates: a.checked.Load()}
+	r := v.request
 	if k.Kind.EndsGrant() {
-		v.answer, v.err = v.request.CheckCommit(&trust, k.answer.Proof, k.Nonce, v.writes)
-	} else {
-		v.answer, v.err = v.request.Check(&trust, k.answer.Proof)
+		v.answer, v.err = r.CheckCommit(&trust, k.answer.Proof, k.Nonce, v.writes)
+		return
 	}
+	// Most calls only read, and are then released. A refusal is checked again, since its caller needs more of it.
+	if (r.Verb == wire.Acquire || r.Verb == wire.Get) && !slices.ContainsFunc(r.Claims, func(c wire.Claim) bool { return c.Writes() }) && len(k.answer.Proof) <= shortProof {
+		v.answer, v.err = verify.Glance(&r.Op, &trust, k.answer.Proof, r.take)
+		if r.glanced = v.err == nil && v.answer == wire.Done; r.glanced {
+			return
+		}
+	}
+	if v.answer, v.err = r.Check(&trust, k.answer.Proof); v.err == nil && v.answer == wire.Done {
+		r.take(&r.Call)
+	}
+}
+
+// take keeps what every caller needs of a call that is Done.
+func (r *Request) take(checked *verify.Call) {
+	r.agents.noteSessions(checked)
+	for i := range checked.Tickets {
+		r.Records = append(r.Records, session.RecordOf(&checked.Tickets[i].Grant.Item))
+	}
+}
+
+// study checks a proof again of which only the records were kept, and now keeps all. The same bytes and files give the same answer.
+func (r *Request) study() {
+	if v := &r.call.verdict; r.glanced {
+		r.studying.Do(func() {
+			_, _ = r.Check(&verify.Trust{Then: v.then, Now: v.now, Certificates: r.agents.checked.Load()}, r.call.answer.Proof)
+		})
+	}
+}
+
+// Proof is as in verify.Call.
+func (r *Request) Proof(f *cluster.File, writes []wire.Write) *wire.Proof {
+	r.study()
+	return r.Call.Proof(f, writes)
 }
 
 // check returns what the proof of an answered call shows. If that is nothing, the error says what the agent has said.
@@ -206,7 +244,7 @@ func (r *Request) check(ctx context.Context, k *call) (wire.Answer, error) {
 	case failed && (answer == verify.Unproved || answer == wire.Done) && !k.writes():
 		return 0, k.hearsay()
 	case answer != verify.Unproved:
-		r.noteSessions()
+		a.noteSessions(&r.Call)
 		if !slices.Contains(denials, answer) {
 			k.conn.served.Do(a.served)
 		}
@@ -217,9 +255,9 @@ func (r *Request) check(ctx context.Context, k *call) (wire.Answer, error) {
 	return 0, r.report(k, errors.New("its proof does not show that"))
 }
 
-func (r *Request) noteSessions() {
-	for p := range r.Places {
-		if last, short := &r.agents.sessions[p.Header.Shard], uint64(p.Opener.Short); last.Load() != short {
+func (a *Agents) noteSessions(checked *verify.Call) {
+	for p := range checked.Places {
+		if last, short := &a.sessions[p.Header.Shard], uint64(p.Opener.Short); last.Load() != short {
 			last.Store(short)
 		}
 	}

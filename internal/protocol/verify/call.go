@@ -3,6 +3,7 @@ package verify
 import (
 	"errors"
 	"slices"
+	"sync"
 
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/job"
@@ -35,7 +36,23 @@ type Call struct {
 
 	legs   []leg // ascending by shard
 	echoes []echo
-	shown  wire.Answer // what Check has returned
+	shown  wire.Answer     // what Check has returned
+	room   *wire.Clippings // for its one proof, or nil
+}
+
+var glances = sync.Pool{New: func() any { return &Call{room: new(wire.Clippings)} }}
+
+// Glance is Check for an operation of which little needs keeping, and makes almost no garbage. If the answer is Done,
+// it first shows the checked call to keep, which may hold on to nothing but the bytes of the proof.
+func Glance(op *wire.Op, t *Trust, proof []byte, keep func(*Call)) (wire.Answer, error) {
+	c := glances.Get().(*Call) //nolint:forcetypeassert // New makes them
+	defer glances.Put(c)
+	*c = Call{Op: *op, Tickets: c.Tickets[:0], echoes: c.echoes[:0], room: c.room}
+	answer, err := c.Check(t, proof)
+	if err == nil && answer == wire.Done {
+		keep(c)
+	}
+	return answer, err
 }
 
 // Ticket has the entries that have granted and closed a claim. Each is unset until it has been shown.
@@ -191,7 +208,12 @@ func (c *Call) Saved(writes []wire.Write) bool {
 
 // leaves checks a proof, keeps its echoes, and returns the rest.
 func (c *Call) leaves(t *Trust, proof []byte) (entries []Seen, _ error) {
-	clippings, err := t.clippings(proof)
+	room := c.room
+	if room == nil {
+		room = new(wire.Clippings)
+	}
+	*room = (*room)[:0]
+	clippings, err := t.clippings(proof, room)
 	if err != nil {
 		return nil, err
 	}
@@ -213,8 +235,8 @@ func (c *Call) take(t *Trust, proof []byte) error {
 	if err != nil {
 		return err
 	}
-	if c.Tickets == nil {
-		c.Tickets = make([]Ticket, len(c.Claims))
+	if len(c.Tickets) == 0 {
+		c.Tickets = append(c.Tickets, make([]Ticket, len(c.Claims))...)
 		c.split(t.Now[0])
 		c.findRequests()
 	}

@@ -33,10 +33,11 @@ type Trust struct {
 }
 
 // clippings checks that each item of a proof is in a certified batch.
-func (t *Trust) clippings(proof []byte) (all wire.Clippings, _ error) {
-	if err := codec.Decode(proof, &all); err != nil {
+func (t *Trust) clippings(proof []byte, room *wire.Clippings) (wire.Clippings, error) {
+	if err := codec.Decode(proof, room); err != nil {
 		return nil, err
 	}
+	all := *room
 	for i := range all {
 		e := &all[i]
 		root, same := e.Root()

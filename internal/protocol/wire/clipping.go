@@ -121,7 +121,8 @@ func (l *Leaf) Code(c *codec.Coder) {
 func (all *Clippings) Code(c *codec.Coder) {
 	for i, leaves := 0, 0; i < len(*all) || c.Reading() && len(c.Rest()) > 0; i++ {
 		if c.Reading() {
-			*all = append(*all, Clipping{})
+			*all = slices.Grow(*all, 1)[:i+1]
+			(*all)[i].empty()
 		}
 		e := &(*all)[i]
 		e.Place.Code(c) //nolint:staticcheck // e.Code would read as the whole clipping
@@ -133,6 +134,13 @@ func (all *Clippings) Code(c *codec.Coder) {
 		}
 		leaves += len(e.Leaves)
 	}
+}
+
+// empty keeps only the room of the leaves, so that a reader can use a list again.
+func (e *Clipping) empty() {
+	leaves := e.Leaves[:cap(e.Leaves)]
+	clear(leaves)
+	*e = Clipping{Leaves: leaves[:0]}
 }
 
 // Cutter cuts clippings from one part. It has all that they share, so each costs only its own items. Any goroutine may use it.
