@@ -198,6 +198,16 @@ func TestAWorkerBehindAnAgentHasItsOwnProofs(t *testing.T) {
 	for _, mode := range []func(string) lockledger.Lock{lockledger.Shared, lockledger.Exclusive} {
 		b.check(w.hold(mode(from), lockledger.Shared(to)).Commit(b.ctx)) // which needs an echo from each shard
 	}
+	// A read's proof is kept only as bytes, while later reads are checked.
+	shared := w.hold(lockledger.Shared(to))
+	read, err := w.Read(b.ctx, to)
+	b.check(errors.Join(err, shared.Release(b.ctx)))
+	w.has(from, "nil")
+	for _, encoded := range [][]byte{shared.Proof(), read.Proof()} {
+		if proof, err = verify.Proof(b.cluster.File, encoded); err != nil || len(proof.Entries) != 1 || string(proof.Entries[0].Value) != "25" {
+			t.Errorf("a read's proof shows %+v, %v", proof, err)
+		}
+	}
 	var names []string
 	for name, err := range w.List(b.ctx, "") {
 		b.check(err)

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"runtime"
 	"sync"
 	"testing"
 	"time"
@@ -136,6 +137,7 @@ func TestAByteThatComesAsThePollerGoesToSleepIsRead(t *testing.T) {
 			for n := 0; n < 2000 && !t.Failed(); n++ {
 				e.expect(t, 1)
 				for began := time.Now(); time.Since(began) < beat-50*time.Microsecond+time.Duration(n%200)*time.Microsecond; {
+					runtime.Gosched()
 				}
 			}
 		})

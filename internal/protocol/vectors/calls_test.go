@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -497,6 +498,13 @@ func (v *callVector) check() (*shownVector, error) {
 	f, call := files[v.Cluster], verify.Call{Op: v.op}
 	trust := verify.Trust{Then: slices.Repeat([]*cluster.File{f.OfSet(v.Then)}, 2), Now: slices.Repeat([]*cluster.File{f.OfSet(v.Now)}, 2), Certificates: &certificates}
 	answer, err := call.Check(&trust, v.Proof)
+	// A glance has the room of all earlier cases, and must find nothing of them.
+	same := true
+	if glanced, why := verify.Glance(&v.op, &trust, v.Proof, func(c *verify.Call) {
+		same = slices.EqualFunc(c.Tickets, call.Tickets, func(a, b verify.Ticket) bool { return reflect.DeepEqual(a, b) })
+	}); !same || glanced != answer || fmt.Sprint(why) != fmt.Sprint(err) {
+		panic(fmt.Sprint("a glance finds other records, or ", glanced, " and ", why, " for ", answer, " and ", err))
+	}
 	if v.Before != nil {
 		before := verify.Call{Op: v.Before.op}
 		if must(before.Check(&trust, v.Before.Proof)); call.Passed(&before) {
