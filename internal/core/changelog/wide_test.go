@@ -85,7 +85,7 @@ func TestAWideJobCopiesItsValuesOnce(t *testing.T) {
 		l.Undo()
 		for i, name := range names {
 			undone, _ := l.Ledger.Record([]byte(name))
-			if want := valueOf(name); string(writes[i].Old) != want || string(items[i].Content.Value) != want || string(undone.Value) != want {
+			if want := valueOf(name); string(writes[i].Old) != want || string(items[i].Value) != want || string(undone.Value) != want {
 				t.Fatalf("under rules %d the feed, the part or the undo has another value for %s", rules, name)
 			}
 		}

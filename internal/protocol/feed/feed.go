@@ -57,10 +57,10 @@ type Step struct {
 	// PieceOf, unless it is zero, is the number of the step that this is a piece of, and Number then counts pieces.
 	// Only a witness's pages have those; see Draft.Sections and Joiner.
 	PieceOf uint32
-	Kind   Kind
-	Key    sig.PublicKey // of the client; it is left out if there are no Writes
-	Legs   []Leg         // a pin's step has one, its own
-	Writes Writes
+	Kind    Kind
+	Key     sig.PublicKey // of the client; it is left out if there are no Writes
+	Legs    []Leg         // a pin's step has one, its own
+	Writes  Writes
 }
 
 // Code implements codec.Format.
