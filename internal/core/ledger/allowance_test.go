@@ -112,6 +112,19 @@ func TestAnyNumberOfKeysStaysWithinTheAllowance(t *testing.T) {
 			}
 			c.everyKey(20, func(int) []wire.Op { return []wire.Op{lt.Get(1, namesIn(c.Log, "", 1000)...)} })
 		},
+		"the widest locks": func(c *crowd, _ []string) {
+			for key := range 20 {
+				client := c.client()
+				c.answer(client, lt.Acquire(1, lock.Shared, namesIn(c.Log, fmt.Sprint(key, strings.Repeat("n", 56)), wire.MaxRecords)...))
+				c.answer(client)
+			}
+		},
+		"the widest reads that wait": func(c *crowd, _ []string) {
+			holder, names := c.client(), namesIn(c.Log, "wide", wire.MaxRecords)
+			c.answer(holder, lt.Acquire(1, lock.Exclusive, names...))
+			c.everyKey(20, func(int) []wire.Op { return []wire.Op{lt.Acquire(1, lock.Shared, names...)} })
+			c.answer(holder, lt.Release(1))
+		},
 		"commits for a shard that is down": func(c *crowd, table []string) {
 			for key := range 150 {
 				c.answer(c.client(), lt.Acquire(1, lock.Exclusive, table[key]), decision(1, 1, wire.MaxRequest))

@@ -74,7 +74,7 @@ func TestAnApplyWithASpentIDIsToldSoInPlaceOfAWait(t *testing.T) {
 	log.Stamp(holder.Frame(ledgertest.Acquire(1, lock.Exclusive, "held")))
 	wantSteps(t, log.Stamp(c.Frame(job(2, "id", paid), job(3, "id", other), job(4, "new", paid))), c, "spent", "reused", "taken", "queued")
 	n := uint64(5)
-	for names := namesIn(log, "", wire.EarlierMaxRecords); len(names) > 0; n++ { // until the session has no room for a ticket
+	for names := namesIn(log, "", wire.MaxRecords); len(names) > 0; n++ { // until the session has no room for a ticket
 		c.Acked = math.MaxInt64
 		if log.Stamp(c.Frame(ledgertest.Acquire(n, lock.Shared, slices.Sorted(slices.Values(names))...))).Part(2).Items()[0].Answer != 0 {
 			names = names[:len(names)/2]

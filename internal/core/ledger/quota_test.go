@@ -242,14 +242,19 @@ func TestReadsAreRefusedWhileTheirKeyHasTooMuchUnsettled(t *testing.T) {
 }
 
 func TestNamesThatWereOnlyLockedAreBoundedByCount(t *testing.T) {
-	const idle, perBatch = 1 << 17, 32 * wire.EarlierMaxRecords
+	lockManyNames(t, wire.EarlierMaxRecords)
+	lockManyNames(t, wire.MaxRecords)
+}
+
+func lockManyNames(t *testing.T, perRequest int) {
+	const idle = 1 << 17
 	l := newLog(t)
 	c, op, n := l.Open(1, l.Client(cluster.Reader, 0)), uint64(0), 0
 	c.Acked = 1 << 62
 	for ; n < 3*idle; l.Batches = nil {
 		var ops []wire.Op
-		for range perBatch / wire.EarlierMaxRecords {
-			names := make([]string, wire.EarlierMaxRecords)
+		for range max(8192/perRequest, 1) {
+			names := make([]string, perRequest)
 			for i := range names {
 				names[i], n = fmt.Sprintf("%06d", n), n+1
 			}
@@ -258,7 +263,7 @@ func TestNamesThatWereOnlyLockedAreBoundedByCount(t *testing.T) {
 		}
 		l.Stamp(c.Frame(ops...))
 	}
-	if known := len(slices.Collect(l.Ledger.Records)); known < idle || known > idle+wire.EarlierMaxRecords {
+	if known := len(slices.Collect(l.Ledger.Records)); known < idle || known > idle+perRequest {
 		t.Errorf("%d names are known", known)
 	}
 	if records, _ := l.Ledger.Size(); records > 3*idle/2 {

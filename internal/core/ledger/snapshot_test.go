@@ -227,7 +227,7 @@ func TestLoaderRefusesWhatIsNotThisShardsWholeSnapshot(t *testing.T) {
 	}
 }
 
-// mostNames returns as many names as a request may have.
+// mostNames returns as many names as a request may have under any rules, even if all have the longest value.
 func mostNames() (names []string) {
 	for i := range wire.EarlierMaxRecords {
 		names = append(names, fmt.Sprintf("%03d", i))
@@ -248,14 +248,14 @@ func stampRead(l *ledgertest.Log, c *ledgertest.Client, ops ...wire.Op) wire.Ans
 // All of a session's tickets end in one batch and one part, which every node must make and keep.
 func TestSessionThatNeverReleasesIsRefusedUntilItDoes(t *testing.T) {
 	l := newLog(t)
-	leaky, op := l.Worker(1), uint64(1)
+	leaky, op, names := l.Worker(1), uint64(1), namesIn(l, "", wire.MaxRecords)
 	acquire := func() wire.Answer {
 		op++
-		return stampRead(l, leaky, ledgertest.Acquire(op, lock.Shared, mostNames()...))
+		return stampRead(l, leaky, ledgertest.Acquire(op, lock.Shared, names...))
 	}
 	for acquire() != wire.Overloaded {
-		if op*wire.EarlierMaxRecords*(uint64(len(wire.Packed{}))+wire.MaxName) > wire.MaxMessage {
-			t.Fatalf("%d tickets, and no refusal", op*wire.EarlierMaxRecords)
+		if op*wire.MaxRecords*(uint64(len(wire.Packed{}))+wire.MaxName) > wire.MaxMessage {
+			t.Fatalf("%d tickets, and no refusal", op*wire.MaxRecords)
 		}
 	}
 	loaded, err := load(l.File, 0, save(t, l.Ledger))

@@ -55,11 +55,17 @@ const grown = 5 * wire.EarlierMaxRecords
 
 func TestWaiterIsServedThoughItsValuesOutgrowAMessage(t *testing.T) {
 	lengthy.Test(t)
+	for _, each := range []int{wire.EarlierMaxRecords, grown} {
+		t.Run(fmt.Sprint(each, " in a request"), func(t *testing.T) { outgrowAMessage(t, each) })
+	}
+}
+
+func outgrowAMessage(t *testing.T, each int) {
 	w := newWorld(t, sim.Config{})
 	writer, reader := w.client(0), w.client(0)
-	writes, gates := ask(writer, sim.Exclusive, grown, fullPerCommit), ask(writer, sim.Exclusive, grown, wire.EarlierMaxRecords)
+	writes, gates := ask(writer, sim.Exclusive, grown, fullPerCommit), ask(writer, sim.Exclusive, grown, each)
 	w.Run(50 * ms)
-	reads := ask(reader, sim.Shared, grown, wire.EarlierMaxRecords)
+	reads := ask(reader, sim.Shared, grown, each)
 	w.Run(50 * ms)
 	w.fill(writes)
 	for _, gate := range gates {
@@ -67,7 +73,7 @@ func TestWaiterIsServedThoughItsValuesOutgrowAMessage(t *testing.T) {
 	}
 	for i, read := range reads {
 		w.need("the reader's grant", read.AwaitGrant(time.Minute))
-		if read.Value(1) != fullValue(i*wire.EarlierMaxRecords+1) {
+		if read.Value(1) != fullValue(i*each+1) {
 			t.Fatal("a wrong value")
 		}
 	}

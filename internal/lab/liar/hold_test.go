@@ -587,10 +587,15 @@ func TestLateWritesOfTheOnlyClientAreFound(t *testing.T) {
 
 func TestARevokedKeyGetsItsRefusalsAndThenCostsTheLeaderNothing(t *testing.T) {
 	t.Parallel()
+	refuseARevokedKey(t, wire.EarlierMaxRecords, 50)
+	refuseARevokedKey(t, wire.MaxRecords, 1)
+}
+
+func refuseARevokedKey(t *testing.T, records, atOnce int) {
 	w := newWorld(t, sim.Config{})
 	c := w.clientOf(w.Keys().Revoked)
 	w.Run(50 * ms)
-	claims := claims(sim.Shared, 0, wire.EarlierMaxRecords)
+	claims := claims(sim.Shared, 0, records)
 	logged := 0
 	w.Tap(func(p *sim.Packet) {
 		if b, ok := p.Message.(*wire.Batch); ok && p.To == w.Witnesses[0] {
@@ -599,7 +604,7 @@ func TestARevokedKeyGetsItsRefusalsAndThenCostsTheLeaderNothing(t *testing.T) {
 	})
 	for range 30 {
 		var calls []*sim.Call
-		for range 50 {
+		for range atOnce {
 			calls = append(calls, c.Acquire(claims...))
 		}
 		for _, call := range calls {

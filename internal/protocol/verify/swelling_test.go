@@ -13,11 +13,11 @@ import (
 // A witness's budget counts a proposal by its length.
 func TestAProposalOfDeletionsDoesNotSwell(t *testing.T) {
 	var writes []wire.Write
-	for i := range uint16(wire.EarlierMaxRecords) {
+	for i := range uint16(wire.MaxRecords) {
 		writes = append(writes, wire.Write{Claim: i, Delete: true})
 	}
 	fact := wire.Fact{Kind: wire.Committed, Writes: wire.PackWrites(writes)}
-	sent := &wire.Body{Carried: []wire.Carried{{Parcel: wire.Parcel{Facts: slices.Repeat([]wire.Fact{fact}, 2000)}, Headers: make([]wire.Header, 1)}}}
+	sent := &wire.Body{Carried: []wire.Carried{{Parcel: wire.Parcel{Facts: slices.Repeat([]wire.Fact{fact}, 32)}, Headers: make([]wire.Header, 1)}}}
 	m := &wire.Proposed{Proposal: wire.Proposal{Body: sent.Hash()}, Body: codec.Append(nil, sent)}
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
