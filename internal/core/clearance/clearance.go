@@ -6,6 +6,8 @@
 package clearance
 
 import (
+	"bytes"
+	"cmp"
 	"maps"
 	"math"
 	"math/bits"
@@ -20,6 +22,8 @@ const (
 	// A question is repeated after a quarter of its age, within these bounds.
 	soonest = 10 * time.Millisecond
 	latest  = 200 * time.Millisecond
+	// It also rests this long for each of its records, which is about a hundred times what one takes to send and to look up.
+	perRecord = 20 * time.Microsecond
 	// One that nobody has repeated for this long is forgotten.
 	forgetAfter = time.Second
 	// An Inquiry takes questions up to this size, and one more.
@@ -95,7 +99,7 @@ func (g *Gate) Passes(f *wire.Frame, agreed uint16, now time.Duration) bool {
 		}
 		g.questions[q.Digest] = q
 	}
-	if now-q.last >= min(max((now-q.first)/4, soonest), latest) {
+	if now-q.last >= min(max((now-q.first)/4, soonest, time.Duration(len(q.Sends))*perRecord), latest) {
 		q.last, g.due = now, append(g.due, q.Inquired)
 	}
 	return g.enough(sent, agreed|q.passed)
@@ -147,11 +151,18 @@ func Sent(f *wire.Frame) int64 {
 
 // Sends lists the records that a frame, or any in it, asks for.
 func Sends(f *wire.Frame) (sends []wire.LatestSend) {
-	byName := LatestSends(append([]wire.Frame{*f}, f.Bundled...), math.MaxInt64)
-	for _, name := range slices.Sorted(maps.Keys(byName)) {
-		sends = append(sends, wire.LatestSend{Name: []byte(name), Sent: byName[name]})
+	add := func(f *wire.Frame) {
+		Records(f, true, func(name []byte) { sends = append(sends, wire.LatestSend{Name: name, Sent: f.Sent}) })
 	}
-	return sends
+	add(f)
+	for i := range f.Bundled {
+		add(&f.Bundled[i])
+	}
+	// One request's records are in order already, so the widest frames take one pass.
+	slices.SortFunc(sends, func(a, b wire.LatestSend) int {
+		return cmp.Or(bytes.Compare(a.Name, b.Name), cmp.Compare(b.Sent, a.Sent))
+	})
+	return slices.CompactFunc(sends, func(a, b wire.LatestSend) bool { return bytes.Equal(a.Name, b.Name) })
 }
 
 // LatestSends gives the send time of the last request or peek for each record, in the frames that are dated no later than until.
@@ -167,21 +178,23 @@ func LatestClaims(frames []wire.Frame) map[string]int64 {
 func latestSends(frames []wire.Frame, until int64, peeks bool) map[string]int64 {
 	byName := map[string]int64{}
 	for i := range frames {
-		f := &frames[i]
-		if f.Sent > until {
-			continue
+		if f := &frames[i]; f.Sent <= until {
+			Records(f, peeks, func(name []byte) { byName[string(name)] = max(byName[string(name)], f.Sent) })
 		}
-		note := func(name []byte) { byName[string(name)] = max(byName[string(name)], f.Sent) }
-		Ops(f, func(op *wire.Op) {
-			for _, c := range op.Claims {
-				note(c.Name)
-			}
-			if peeks && op.Verb == wire.Peek {
-				note(op.Name)
-			}
-		})
 	}
 	return byName
+}
+
+// Records walks those that a frame's own requests name, and its peeks if those are wanted.
+func Records(f *wire.Frame, peeks bool, each func(name []byte)) {
+	Ops(f, func(op *wire.Op) {
+		for _, c := range op.Claims {
+			each(c.Name)
+		}
+		if peeks && op.Verb == wire.Peek {
+			each(op.Name)
+		}
+	})
 }
 
 // Ops walks a frame's own operations.

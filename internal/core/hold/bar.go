@@ -3,6 +3,7 @@ package hold
 import (
 	"iter"
 	"math"
+	"sync"
 	"time"
 
 	"github.com/lockledger/lockledger/internal/core/clearance"
@@ -45,7 +46,7 @@ type place struct {
 // Bars reports whether a proposal must not be echoed. It is given all the frames that the log would gain by it, bundled ones too.
 func (r *Rule) Bars(came time.Duration, frames []wire.Frame) bool {
 	r.noteCame(came)
-	latest, brought := clearance.LatestSends(frames, math.MaxInt64), map[place]bool{}
+	brought := map[place]bool{}
 	for i := range frames {
 		brought[place{frames[i].Session, frames[i].Number}] = true
 	}
@@ -57,9 +58,11 @@ func (r *Rule) Bars(came time.Duration, frames []wire.Frame) bool {
 		return o.Number >= lacking && (o.holds || !o.checked)
 	}
 	// A leader that lacks a write keeps back only what it has asked about, and under earlier rules it may not ask about peeks.
+	peeks := wire.PeeksInReceipts.In(r.file.MaxRules())
+	latest := sync.OnceValue(func() map[string]int64 { return clearance.LatestSends(frames, math.MaxInt64) })
 	asked := latest
-	if !wire.PeeksInReceipts.In(r.file.MaxRules()) {
-		asked = clearance.LatestClaims(frames)
+	if !peeks {
+		asked = sync.OnceValue(func() map[string]int64 { return clearance.LatestClaims(frames) })
 	}
 	for o := range r.overdue(came) {
 		if !lacks(o) {
@@ -69,19 +72,22 @@ func (r *Rule) Bars(came time.Duration, frames []wire.Frame) bool {
 		if r.leaderHas(o) {
 			sends = latest
 		}
-		if r.rivals(o, sends, func(_ []byte, sent int64) { passed = passed || sent > limit }); passed {
+		if r.rivals(o, sends(), func(_ []byte, sent int64) { passed = passed || sent > limit }); passed {
 			return true
 		}
 	}
-	for name, sent := range asked {
-		for _, e := range r.line.byRecord[name] {
-			if sent <= e.limit {
-				break
-			}
-			if e.relay != nil && came-e.lined > Patience && lacks(e.relay) {
-				return true
-			}
+	barred := false
+	for i := range frames {
+		if f := &frames[i]; r.line.horizon != 0 && f.Sent > r.line.horizon {
+			clearance.Records(f, peeks, func(name []byte) {
+				for _, e := range r.line.byRecord[string(name)] {
+					if barred || f.Sent <= e.limit {
+						break
+					}
+					barred = e.relay != nil && came-e.lined > Patience && lacks(e.relay)
+				}
+			})
 		}
 	}
-	return false
+	return barred
 }

@@ -40,8 +40,13 @@ func (r *Rule) passesHere(o *relay) bool {
 	if o.blocker != nil && o.blocker.relay != nil {
 		return false
 	}
-	o.blocker = r.line.blocker(clearance.Sends(&o.Frame))
-	return o.blocker == nil
+	if r.line.mayBlockAnew(o) {
+		if o.blocker = r.line.blocker(clearance.Sends(&o.Frame)); o.blocker != nil {
+			return false
+		}
+	}
+	o.cleared = r.line.made
+	return true
 }
 
 // stepBehind takes back the offers that no leader may stamp any more, and wakes the sessions that may go on.

@@ -28,13 +28,15 @@ const (
 
 type line struct {
 	byRecord map[string][]*listing // ascending by limit. The first has not ended
-	listings []*listing
-	horizon  int64 // as in wire.Status
+	listings []*listing            // ascending by number
+	made     int                   // listings so far
+	horizon  int64                 // as in wire.Status
 	surveyed time.Duration
 }
 
 type listing struct {
 	*relay  // nil once it has ended
+	number  int
 	records []string
 	bytes   int
 	limit   int64         // a request that was sent later must not pass
@@ -120,11 +122,16 @@ func (r *Rule) list(o *relay, sent int64) int {
 	}
 	o.lined = cmp.Or(o.lined, max(o.arrived(), l.surveyed-(Patience-notice)))
 	e.limit = r.limit(sent, o.lined)
+	alone := []*listing{e} // which is full, so an insertion copies it
 	for _, name := range e.records {
-		others := l.byRecord[name]
-		l.byRecord[name] = slices.Insert(others, sort.Search(len(others), func(i int) bool { return others[i].limit > e.limit }), e)
+		if others := l.byRecord[name]; len(others) == 0 {
+			l.byRecord[name] = alone
+		} else {
+			l.byRecord[name] = slices.Insert(others, sort.Search(len(others), func(i int) bool { return others[i].limit > e.limit }), e)
+		}
 	}
-	o.listing, l.listings = e, append(l.listings, e)
+	l.made++
+	o.listing, l.listings, e.number = e, append(l.listings, e), l.made
 	r.charge(o.session.key, e.bytes)
 	return len(names)
 }
@@ -155,6 +162,23 @@ func (l *line) blocker(sends []wire.LatestSend) *listing {
 		}
 	}
 	return nil
+}
+
+// mayBlockAnew reports whether a relay's records must be looked up. A wide frame's would take much of the witness's time if every
+// survey did that, and the writes that have been listed since the last look are nearly always too recent to matter.
+func (l *line) mayBlockAnew(o *relay) bool {
+	if l.made-o.cleared > len(o.Ops) { // so looking them up is quicker
+		return true
+	}
+	sent := clearance.Sent(&o.Frame)
+	for _, e := range slices.Backward(l.listings) {
+		if e.number <= o.cleared {
+			break
+		} else if e.relay != nil && sent > e.limit {
+			return true
+		}
+	}
+	return false
 }
 
 // Answer tells the leader or a peer which of some frames may pass.

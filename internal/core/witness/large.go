@@ -86,6 +86,16 @@ func (w *Witness) receiveCopies(m *wire.Copies) {
 	}
 }
 
+// tellKept tells the leader of the large frames that a client has relayed, since it sends their batches only to the witnesses that have them.
+// Offers name just two at a time. With more under way, each batch would miss another witness, and all three would fall behind.
+func (w *Witness) tellKept(m *wire.Relay) {
+	for i := range m.Frames {
+		if f := &m.Frames[i]; f.Large(len(w.peers)) && w.epoch.opened && w.rule.Relayed(f.Fingerprint()) != nil {
+			w.offerToLeader(&wire.Kept{Digest: f.Digest()})
+		}
+	}
+}
+
 // receiveNamed asks a peer for the large frames that it offers and this witness lacks.
 func (w *Witness) receiveNamed(from core.Peer, m *wire.Named) {
 	a := &w.epoch.ahead

@@ -49,6 +49,7 @@ func (w *Witness) receive(from core.Peer, m wire.Message) {
 			}
 			if w.good() && (len(m.Frames) > 0 || m.Confirm > 0) && !w.Ledger.Revoked(from.Key) {
 				w.rule.Relay(from, m)
+				w.tellKept(m)
 			}
 			return
 		case *wire.Awaited:

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger/internal/base/codec"
+	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -69,6 +70,80 @@ func TestAQueueOfSecondsDelaysOnlyTheReadsOfItsRecords(t *testing.T) {
 				t.Error("the epoch changed")
 			}
 		})
+	}
+}
+
+// Each job is sent past the horizon, so its leader must ask about 10,000 records.
+func TestWideJobsPassAQueueOfSecondsWithFewQuestions(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	const clients, legs = 6, 10_000
+	w := newWorld(t, sim.Config{Witnesses: 5, Latency: 20 * ms})
+	var netters []*sim.Client
+	for range clients {
+		netters = append(netters, w.client(0))
+		w.need("a first read", netters[len(netters)-1].Get("a").AwaitEnd(3*time.Second))
+	}
+	asked := 0
+	w.Drop(sim.To(w.Witnesses[0]), func(p *sim.Packet) bool {
+		if m, ok := p.Message.(*wire.Inquiry); ok {
+			for _, f := range m.Frames {
+				asked += len(f.Sends)
+			}
+		}
+		return false
+	})
+	epoch, stamped := w.Certified(0).Epoch, w.queueUp(w.Witnesses, 120, 0, "queued")
+	w.Run(1200 * ms)
+	var jobs []*sim.Call
+	for n, c := range netters {
+		var changes []sim.Change
+		for i := range legs {
+			changes = append(changes, sim.Change{Name: fmt.Sprintf("%d/%05d", n, i), Change: wire.Change{Action: wire.Put, Value: []byte{1}}})
+		}
+		jobs = append(jobs, c.Apply(changes...))
+	}
+	for _, job := range jobs {
+		w.need("a job", job.AwaitEnd(15*time.Second) && job.Err == nil)
+	}
+	if times := asked / (clients * legs); stamped() || times < 1 || times > 2*len(w.Witnesses) {
+		t.Errorf("a witness was asked about each record %d times, and the queue has gone first: %v", times, stamped())
+	}
+	if w.clears(); w.Certified(0).Epoch != epoch {
+		t.Error("the epoch changed")
+	}
+}
+
+// The leader leaves the others out of its batch. Such a witness can echo no later one until it has fetched that, and cannot tell that the leader has stamped its offers.
+func TestWitnessesTellTheLeaderOfEachLargeFrameThatTheyAreRelayed(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, sim.Config{Witnesses: 3})
+	var writers []*sim.Client
+	for range 8 {
+		writers = append(writers, w.client(0))
+		w.need("a first read", writers[len(writers)-1].Get("a").AwaitEnd(3*time.Second))
+	}
+	leader, told := w.Leader(0), map[sig.Hash]int{}
+	w.Drop(sim.From(leader), func(p *sim.Packet) bool { _, copies := p.Message.(*wire.Copies); return copies })
+	w.Drop(sim.To(leader), func(p *sim.Packet) bool {
+		if m, ok := p.Message.(*wire.Kept); ok {
+			told[m.Digest]++
+		}
+		return false
+	})
+	var jobs []*sim.Call
+	for n, c := range writers {
+		var changes []sim.Change
+		for i := range 3 {
+			changes = append(changes, sim.Change{Name: fmt.Sprint(n, "/", i), Change: wire.Change{Action: wire.Put, Value: make([]byte, wire.MaxValue)}})
+		}
+		jobs = append(jobs, c.Apply(changes...))
+	}
+	for _, job := range jobs {
+		w.need("a job", job.AwaitEnd(5*time.Second) && job.Err == nil)
+	}
+	if len(told) != len(jobs) {
+		t.Errorf("with no copy from the leader, the witnesses have told it of %d frames of %d", len(told), len(jobs))
 	}
 }
 

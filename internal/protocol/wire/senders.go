@@ -31,6 +31,8 @@ func MaySend(sender, receiver cluster.Role, dismissed bool, tag byte, size int) 
 	switch kind.(type) {
 	case *Proposed, *Abridged, *Completion, *MACs, *Copies:
 		return !dismissed && size <= maxOfBatch
+	case *Inquiry: // which has a frame's names, each with a time
+		return !dismissed && size <= MaxClientMessage
 	case *Delivery, *Receipt, *Bulk:
 		return !dismissed && receiver.IsClient()
 	case *HandOver, *Order, *Query, *Response:
