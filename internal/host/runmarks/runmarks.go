@@ -36,7 +36,7 @@ func Gate(f *cluster.File, id string) string {
 	}
 	shardOf := func(id string) uint16 { return f.ShardOf([]byte(wire.OncePrefix + id)) }
 	home := shardOf(id)
-	if f.Incarnation > 0 || !wire.WaitingRunsHoldMarks.In(first.MaxRules()) || shardOf(Name(id, 1)) == home {
+	if f.Incarnation > 0 || !wire.RunGates.In(first.MaxRules()) || shardOf(Name(id, 1)) == home {
 		return ""
 	}
 	for n := range mostGateTries {

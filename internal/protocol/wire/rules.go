@@ -193,6 +193,8 @@ const (
 	BusyShowsLooks Feature = 6
 	// NamedAgents has a worker take only a key with an agent's name for its agent. Before it, any client's key would do.
 	NamedAgents Feature = 6
+	// RunGates has a `run --once` save an id in its job's own shard before the first mark, in a cluster that began with these rules.
+	RunGates Feature = 6
 	// AnyKeyProbes has an agent send a shard's probe for a caller that may lock nothing there. Before it, a worker takes the agent's refusal for an answer.
 	AnyKeyProbes Feature = 6
 	// PeeksInReceipts has a write's receipt show the peeks that were ahead of it. Witnesses also count on the leader to ask about peeks (package clearance).
