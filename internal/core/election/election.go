@@ -6,6 +6,7 @@
 //
 //   - one that has not cheated;
 //   - one other than the leader that it complains of;
+//   - a standby that is to be tried, since the leader is slow;
 //   - one within 2,000 batches of its tip;
 //   - with several shards, the shard's own, which for shard n is coordinator n modulo their number;
 //   - the present leader, then one within 200 batches, then the one that failed longest ago.
@@ -64,6 +65,7 @@ type Election struct {
 	succession []int
 	deposals   int // epochs that ended under a charge, since the last long one
 	shortest   time.Duration
+	trials     trials
 }
 
 // Candidate is one coordinator, with its last offer.
@@ -75,6 +77,7 @@ type Candidate struct {
 	Spare   bool // see ChooseSpares
 
 	twins     twins
+	link      link
 	spoke     time.Duration // when any message last came from it; zero while its link is down
 	unelected bool          // it has lacked view changes since it last opened an epoch
 	failed    wire.Epoch    // the last that it lost through a complaint
@@ -105,6 +108,7 @@ func (e *Election) Hear(n int, offer wire.Offer) {
 		e.candidates[n].backAt = e.view.Now()
 	}
 	e.candidates[n].twins.hear(e.candidates[n].Boot, offer.Boot, e.view.Now())
+	e.candidates[n].link.hear(&offer, e.view.Now())
 	e.candidates[n].Offer, e.candidates[n].Heard = offer, e.view.Now()
 }
 
@@ -150,6 +154,7 @@ func (e *Election) Unelected(epoch wire.Epoch) {
 
 // EndEpoch notes how long an epoch lasted, and whether evidence from it stood against its leader.
 func (e *Election) EndEpoch(lasted time.Duration, charged bool) {
+	e.trials.end(e.view.Now())
 	e.shortest = min(max(2*e.shortest, time.Millisecond), brief/2)
 	if lasted > brief {
 		e.shortest = 0
@@ -222,13 +227,18 @@ func (e *Election) ready(n int) bool {
 	return e.Answers(n) && e.candidates[n].Tip.Index+readyWithin >= e.view.Tip().Index
 }
 
+// upToDate reports whether a coordinator could lead without a wait.
+func (e *Election) upToDate(n int) bool {
+	return e.Answers(n) && e.candidates[n].Tip.Index+MaxLag/2 >= e.view.Tip().Index
+}
+
 // Relieves reports whether a coordinator other than the nth could lead without a wait.
 func (e *Election) Relieves(n int) bool { return e.RelievesSince(n, 0) }
 
 // RelievesSince is Relieves among those that have been heard since then.
 func (e *Election) RelievesSince(n int, then time.Duration) bool {
 	for other := range e.candidates {
-		if c := &e.candidates[other]; other != n && e.Answers(other) && c.Heard >= then && c.Tip.Index+MaxLag/2 >= e.view.Tip().Index {
+		if other != n && e.upToDate(other) && e.candidates[other].Heard >= then {
 			return true
 		}
 	}
@@ -256,7 +266,7 @@ func (e *Election) LeaderCatchesUp(age time.Duration, promisedTip wire.Position,
 func (e *Election) home() int { return e.succession[0] }
 
 // Misplaced reports whether a working leader should make way: it
-// has cheated and another is ready, or it only stood in for the shard's own.
+// has cheated and another is ready, a standby would be quicker, or it only stood in for the shard's own.
 func (e *Election) Misplaced() bool {
 	leader, candidates := e.leader(), e.candidates
 	if leader < 0 {
@@ -267,7 +277,7 @@ func (e *Election) Misplaced() bool {
 			return true
 		}
 	}
-	return e.movesBack() && leader != e.home()
+	return e.movesBack() && leader != e.home() || e.Outdone()
 }
 
 // replacesCheat reports whether a coordinator should take over from a cheat now. One that keeps failing
@@ -286,11 +296,11 @@ func (e *Election) rested(n int) bool {
 
 func (e *Election) movesBack() bool {
 	c := &e.candidates[e.home()]
-	if !e.ready(e.home()) {
+	if leader := e.leader(); !e.ready(e.home()) || leader >= 0 && e.hostIsQuicker(e.home(), leader) {
 		c.fitAt = e.view.Now()
 		return false
 	}
-	return len(e.file.Shards) > 1 && !c.Cheated && e.rested(e.home()) && e.view.Now()-c.fitAt > time.Second
+	return len(e.file.Shards) > 1 && !c.Cheated && e.rested(e.home()) && e.view.Now()-c.fitAt > time.Second && e.view.Now() >= e.trials.restUntil
 }
 
 // Choose returns the best coordinator that answers, or nil. Complaint says that the
@@ -298,6 +308,7 @@ func (e *Election) movesBack() bool {
 func (e *Election) Choose(complaint bool, failures int) *wire.Leader {
 	var best *wire.Leader
 	var bestRank []uint64
+	relief := e.relief()
 	for i, n := range e.succession {
 		c, key := &e.candidates[n], e.file.Coordinators[n].Key
 		if !e.Answers(n) || e.waits(n) {
@@ -310,6 +321,7 @@ func (e *Election) Choose(complaint bool, failures int) *wire.Leader {
 			flag(current && complaint && failures > 1),
 			flag(c.Cheated),
 			flag(current && complaint),
+			flag(n != relief),
 			flag(!e.ready(n)),
 			flag(i != 0 || !e.movesBack()),
 			flag(!current),

@@ -50,6 +50,9 @@ func (w *Witness) stepEpoch() {
 	if !w.promiseSaved() || w.count(func(p *peer) bool { return w.up(p) && p.Promise < w.promise() }) > 0 {
 		w.epoch.changing = w.now
 	}
+	if w.epoch.opened {
+		w.election.Weigh(w.rule.Overtakes())
+	}
 	preVote := w.preVote()
 	if (preVote == nil) != (w.epoch.preVote == nil) {
 		w.gossipAt = 0
@@ -76,6 +79,8 @@ func (w *Witness) raise(e wire.Epoch, leader wire.Leader, why string) {
 	complaint := w.complaint()
 	if complaint == "" && w.anyRejoins() {
 		why += ", so that a restarted witness can vote again"
+	} else if complaint == "" && w.election.Outdone() {
+		why += ", since a standby would be quicker"
 	}
 	w.env.Log().Info("promised an epoch", "epoch", e, "leader", w.name(leader), "why", why, "complaint", complaint)
 	if complaint == fewViewChanges && w.epoch.failures <= 1 {

@@ -126,6 +126,7 @@ func (w *Witness) tellCoordinators(status wire.Status) {
 	// A leader may hear fewer clocks than this witness, and must still know the time that its batches are held to.
 	early, _, _ := w.timeOfDay()
 	status.Wall = max(status.Wall, early)
+	status.Challenge = uint64(w.instant())
 	w.election.ChooseSpares()
 	for n := range w.File.Coordinators {
 		s := status

@@ -46,6 +46,7 @@ type Shell struct {
 	badCertificate         atomic.Pointer[func(error)]
 	reread                 chan struct{} // wakes watchCertificate
 	arrivals               arrivals
+	naps                   naps
 	unsent                 [unsentKinds]unsent
 
 	mu    sync.Mutex // also orders Run and Listen against Close

@@ -34,6 +34,8 @@ type Node struct {
 	Slow time.Duration
 	// Applying is added to the time of each batch in its ledgers.
 	Applying time.Duration
+	// Late is how late its host says that it wakes it. That itself delays nothing.
+	Late time.Duration
 	// Bandwidth, unless it is 0, is the bytes a second that each link to the node carries.
 	Bandwidth int
 	// Line, if set, is one queue for all that is sent to the nodes that share it.
@@ -57,6 +59,7 @@ type Node struct {
 	loops  []*loop // nil while the process is down
 	clock  clock
 	paused bool
+	nap    nap
 	frozen []func() // what fell due during the pause
 	// powerFails makes the next failure of the disk a power cut.
 	powerFails bool
@@ -288,12 +291,15 @@ func (n *Node) stop(closeLinks bool) {
 	for _, d := range n.disks {
 		d.Kill()
 	}
-	n.loops, n.paused, n.frozen = nil, false, nil
+	n.loops, n.paused, n.frozen, n.nap = nil, false, nil, nap{}
 }
 
 // Pause freezes the process. Its clocks go on, and messages wait for it.
 func (n *Node) Pause() {
 	n.w.logf("%s is paused", n)
+	if !n.paused {
+		n.nap.pausedAt = n.w.now
+	}
 	n.paused = n.Up()
 }
 
@@ -302,6 +308,9 @@ func (n *Node) Resume() {
 	n.w.logf("%s is resumed", n)
 	for _, f := range n.frozen {
 		n.w.After(n.w.upTo(n.w.Work), f)
+	}
+	if n.paused {
+		n.nap.resume(n.w.now)
 	}
 	n.paused, n.frozen = false, nil
 }

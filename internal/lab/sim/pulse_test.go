@@ -64,7 +64,10 @@ func TestBadWeatherIsNotTakenForAStoppedLeader(t *testing.T) {
 		{"distant", 100 * ms, func(*sim.World) {}},
 		{"uneven", 10 * ms, func(w *sim.World) { w.Weather = sim.Weather{Delay: 0.5, Longest: 400 * ms} }},
 		{"all starved", 0, func(w *sim.World) { starve(w, 50*ms, w.Servers()...) }},
-		{"leader starved", 0, func(w *sim.World) { starve(w, 40*ms, w.Leader(0)) }},
+		{"leader starved", 0, func(w *sim.World) {
+			standbyOf(w).Late = time.Second // or it would be tried for its quicker host
+			starve(w, 40*ms, w.Leader(0))
+		}},
 	} {
 		for seed := range uint64(2) {
 			t.Run(fmt.Sprintf("%s/%d", c.name, seed), func(t *testing.T) {

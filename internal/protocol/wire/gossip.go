@@ -44,7 +44,7 @@ type Status struct {
 
 	// The rest concerns the witness that receives this.
 	YourRun   Run    // as the sender's roll has it
-	Challenge uint64 // to be repeated in Answer
+	Challenge uint64 // to be repeated in Answer; to a coordinator, it is the time by the sender's clock
 	Answer    uint64
 	YourNonce uint64 // the last heard
 	Confirmed bool   // whether the sender vouches for the run that came with YourNonce
@@ -139,6 +139,10 @@ type Offer struct {
 	Tip  Position
 	// Elected is the last epoch for which it has had enough view changes.
 	Elected Epoch
+	// Answer is the Challenge of the witness's last status, plus the nanoseconds since that came. It is zero without SlowLeadersRelieved.
+	Answer uint64
+	// Late is how late its host has lately woken it, on average. It comes only with an Answer.
+	Late time.Duration
 }
 
 // Code implements codec.Format.
@@ -146,6 +150,11 @@ func (o *Offer) Code(c *codec.Coder) {
 	codec.U64(c, &o.Boot)
 	o.Tip.Code(c)
 	codec.U64(c, &o.Elected)
+	if c.Reading() && len(c.Rest()) > 0 || o.Answer != 0 {
+		codec.U64(c, &o.Answer)
+		codec.U64(c, &o.Late)
+		c.Require(o.Answer != 0 && o.Late >= 0, "no answer, or a negative time")
+	}
 }
 
 // Echo tells the other witnesses which proposal the sender was given.

@@ -201,6 +201,8 @@ const (
 	PeeksInReceipts Feature = 6
 	// PeeksPassWaiters refuses a peek for replies that are unread, and no longer for its session's or its key's tickets.
 	PeeksPassWaiters Feature = 6
+	// SlowLeadersRelieved has each coordinator say in its Offer how quick it is, so that witnesses can try a standby in place of a slow leader.
+	SlowLeadersRelieved Feature = 6
 	// PacedGrants leaves the readers behind a wide release to later batches, once a batch has granted its share.
 	PacedGrants Feature = 6
 	// AllowancesOutlastChanges keeps what a witness has stated of its memory when the cluster file changes.

@@ -1,0 +1,22 @@
+package relief
+
+import (
+	"testing"
+
+	"github.com/lockledger/lockledger/internal/lab/lengthy"
+	"github.com/lockledger/lockledger/models/explore"
+)
+
+func TestTheLeadMovesOnlyForCauseAndSeldom(t *testing.T) {
+	explore.Holds(t, "three witnesses", model, "a slow host loses the lead", "a leader that overtakes writes loses the lead")
+}
+
+func TestEachSafeguardIsNeeded(t *testing.T) {
+	lengthy.Test(t)
+	for rule, promise := range map[explore.Rule]explore.Promise{
+		compares: hasCause, lasts: hasCause, staysNear: hasCause, needsHarm: hasCause, comparesTo: hasCause, majority: hasCause,
+		noConvict: notAConvict, rests: noChurn, restsAlike: noChurn,
+	} {
+		explore.Needs(t, rule, model, promise)
+	}
+}
