@@ -25,3 +25,6 @@ func hasUnsent(fd int) bool {
 
 // followPath leaves congestion control to macOS.
 func followPath(int) {}
+
+// macOS does not say how long threads have waited for a core.
+func readCoreUse() coreUse { return coreUse{} }
