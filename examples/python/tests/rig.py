@@ -48,6 +48,16 @@ def put(name: str, text: str) -> None:
     agent.update({"exclusive": [name]}, lambda grant: grant.set(name, text))
 
 
+def await_book(asking: Agent) -> None:
+    """Waits until a new book has the log of the earlier tests, which can take longer than a question waits."""
+    for _ in range(30):
+        try:
+            asking.job("no such job")
+        except AgentError as error:
+            if "the book of shard" not in str(error):
+                return
+
+
 def never(_: Grant) -> None:
     """Is a job that must not run."""
     raise AssertionError("the job has run")

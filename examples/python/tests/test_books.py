@@ -7,7 +7,7 @@ from datetime import datetime, timezone
 
 from lockledger import Agent, AsyncAgent, Write
 
-from .rig import CLUSTER, SOCKET, AgentTest, Program, agent, put, scratch
+from .rig import CLUSTER, SOCKET, AgentTest, Program, agent, await_book, put, scratch
 
 
 class BooksTest(AgentTest):
@@ -20,6 +20,7 @@ class BooksTest(AgentTest):
         books, socket = keeper.ready.split()[-1], f"{own}/s"
         self.addCleanup(Program("agent", "--profile", f"{CLUSTER}/worker", "--socket", socket, "--books", books).stop)
         booked = Agent(socket)
+        await_book(booked)
         booked.apply([{"name": "booked/a", "add": 7}], once="booked-1")
         booked.apply([{"name": "booked/a", "add": -2}, {"name": "booked/b", "add": 2}], once="booked-2")
 

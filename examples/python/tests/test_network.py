@@ -20,7 +20,7 @@ from lockledger import Agent, AgentError, AsyncAgent, BatchStopped, Change, Gran
 from lockledger.profile import Profile
 
 from .relay import CUT, Failure, Filter, Front, Success, unchanged
-from .rig import BINARY, CLUSTER, AgentTest, Program, agent, never, put, scratch
+from .rig import BINARY, CLUSTER, AgentTest, Program, agent, await_book, never, put, scratch
 
 
 def lockledger(*args: str) -> str:
@@ -382,6 +382,7 @@ class NetworkTest(AgentTest):
         keeper = Program("archive", "--profile", f"{CLUSTER}/reader", *flags)
         self.addCleanup(keeper.stop)
         remote = self.through(self.serve("", "--books", keeper.ready.split()[-1])[1])
+        await_book(remote)
         values = remote.watch("past/a")
         self.assertEqual(next(values), ("past/a", None, None, 0))
         remote.apply([{"name": "past/a", "add": 7}], once="past-1")

@@ -6,7 +6,7 @@ import { once } from "node:events";
 import { join } from "node:path";
 import { test } from "node:test";
 import { Agent, type Booked } from "../agent.js";
-import { binary, dir, limit, agent as local, put, start, stop } from "./rig.js";
+import { awaitBook, binary, dir, limit, agent as local, put, start, stop } from "./rig.js";
 
 test("a statement and a job", limit, async (t) => {
   const flags = ["--profile", join(dir, "c/reader"), "--dir", join(dir, "books"), "--book", "--listen", "127.0.0.1:0"];
@@ -17,6 +17,7 @@ test("a statement and a job", limit, async (t) => {
   const server = await start(binary, "agent", "--profile", join(dir, "c/worker"), "--socket", socket, "--books", books);
   t.after(() => stop(server, "SIGTERM"));
   const agent = new Agent(socket);
+  await awaitBook(agent);
   await agent.apply([{ name: "booked/a", add: 7n }], { once: "booked-1" });
   await agent.apply([{ name: "booked/a", add: -2n }], { once: "booked-2" });
   const linesOf = async (period = {}) => {

@@ -17,7 +17,7 @@ import { openProfile } from "../checks.js";
 import { times } from "../choice.js";
 import { failure, kinds } from "../wire.js";
 import { type Filter, relay, unchanged } from "./relay.js";
-import { agent, binary, dir, put, socket, start, stop } from "./rig.js";
+import { agent, awaitBook, binary, dir, put, socket, start, stop } from "./rig.js";
 
 const [cluster, limit] = [join(dir, "c"), { timeout: 180_000 }];
 const run = async (...args: string[]) => (await promisify(execFile)(binary, args)).stdout;
@@ -295,6 +295,7 @@ test("the past and a watch are checked", limit, async (t) => {
       .at(-1) ?? "";
   const profile = await enrolled();
   const remote = through(t, profile, await serve(t, undefined, "--books", books));
+  await awaitBook(remote);
   const values = remote.watch("past/a");
   assert.deepEqual((await values.next()).value, { name: "past/a", old: undefined, new: undefined, version: 0n });
   const next = values.next();

@@ -17,6 +17,12 @@ export const limit = { timeout: 60_000 };
 let cluster: ChildProcess;
 export let server: ChildProcess;
 
+/** Waits until a new book has the log of the earlier tests, which can take longer than a question waits. */
+export async function awaitBook(asking: Agent): Promise<void> {
+  const answer = await asking.job("no such job").catch(String);
+  return /the book of shard/.test(String(answer)) ? awaitBook(asking) : undefined;
+}
+
 /** Returns once the program has printed something. */
 export async function start(program: string, ...args: string[]): Promise<ChildProcess> {
   const child = spawn(program, args, { stdio: ["ignore", "pipe", "inherit"] });
