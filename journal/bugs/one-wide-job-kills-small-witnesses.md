@@ -25,5 +25,4 @@ With a reader of the feed, the step's page took three more copies while it was s
 
 **Left.** The shared copy is found by comparing bytes, so no write has to remember to drop it. It lasts for one batch: a request that is granted in one and writes in the next has two copies until its reply is read.
 
-With the tests of the worst case back at 16,384 records, one more load passes the allowance. A key that locks and releases that many new names of 70 bytes in every batch keeps 75 MiB after 20 batches and 76 after 40, where the allowance is 63.
-Half is the table, whose lapsed names are freed some batches later, and a third is the undos of unsettled batches. That was not fixed.
+With the tests of the worst case back at 16,384 records, [one more load](wide-locks-pass-the-allowance.md) passes the allowance.

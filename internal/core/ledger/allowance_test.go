@@ -12,6 +12,7 @@ import (
 
 	"github.com/lockledger/lockledger/internal/core/ledger"
 	lt "github.com/lockledger/lockledger/internal/core/ledger/ledgertest"
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
@@ -159,6 +160,22 @@ func TestAnyNumberOfKeysStaysWithinTheAllowance(t *testing.T) {
 			runtime.KeepAlive(c)
 		})
 	}
+}
+
+func TestTheWidestLocksOnNewNamesStayWithinTheAllowance(t *testing.T) {
+	lengthy.Test(t)
+	c := newCrowd(t, 0)
+	client, before := c.client(), heap()
+	for op := range uint64(20) {
+		c.answer(client, lt.Acquire(op+1, lock.Shared, namesIn(c.Log, fmt.Sprint(op, strings.Repeat("n", 56)), wire.MaxRecords)...), lt.Release(op+1))
+	}
+	c.Batches = nil
+	kept := heap() - before
+	if kept > smallNode*3/2 {
+		t.Errorf("the node keeps %d MiB", kept>>20)
+	}
+	knownbug.Shows(t, "wide-locks-pass-the-allowance", kept > smallNode, fmt.Sprintf("the node keeps %d MiB of %d", kept>>20, smallNode>>20))
+	runtime.KeepAlive(c)
 }
 
 // An undo needs the values that a batch has replaced, and a deletion takes two bytes.
