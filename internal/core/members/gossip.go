@@ -21,6 +21,7 @@ type peer struct {
 	heard          time.Duration
 	unanswered     bool         // it has been heard since the last gossip
 	owed           bool         // it needs to hear this node, even if that has no reason of its own to speak
+	decided        wire.OrderID // the last that it has shown to have with the first shard's hand-over
 	request        wire.Message // for the next core
 }
 
@@ -62,6 +63,10 @@ func (c *Core) receiveReadiness(from core.Peer, m *wire.Readiness) {
 		from.Role == cluster.Coordinator && !m.Established && c.isWitness() && c.Established()
 	if m.Established && m.Set == c.file.Set() && member && from.Role == cluster.Witness {
 		c.established = true
+	}
+	if m.Decided {
+		p.decided = m.Order
+		c.shareDecision()
 	}
 }
 

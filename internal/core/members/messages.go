@@ -57,6 +57,7 @@ func (c *Core) fromServer(from core.Peer, m wire.Message) {
 		// A decision proves itself.
 		if node, _ := c.roster.Node(from); from.Role == cluster.Witness && (c.takesPart(node.Key) || len(m.File) == 0) {
 			c.receiveOrder(m)
+			c.noteDecision(from, m.Decided)
 		}
 		return
 	case *wire.Carried:

@@ -167,8 +167,29 @@ func (c *Core) shareDecision() {
 	switch f := c.Ordered(); {
 	case !c.order().decided():
 	case c.witness != nil:
-		c.witness.Newest = f
+		if c.witness.Newest = f; c.mostHaveDecision() {
+			c.witness.Common = f
+		}
 	case c.coordinator != nil:
 		c.coordinator.Newest = f
 	}
+}
+
+// noteDecision is given the hand-overs that came with a peer's order.
+func (c *Core) noteDecision(from core.Peer, handOvers chain) {
+	if o := c.order(); o.decided() && len(handOvers) > 0 && handOvers.last().Header.Epoch == chain(o.Decided).last().Header.Epoch {
+		c.peer(from).decided = o.id
+		c.shareDecision()
+	}
+}
+
+// mostHaveDecision reports whether f+1 witnesses, of which this is one, have said that they know what the first shard has decided.
+func (c *Core) mostHaveDecision() bool {
+	shard, have := &c.file.Shards[c.cfg.Shard], 1
+	for _, w := range shard.Witnesses {
+		if p := c.peers[w.Key]; p != nil && w.Key != c.key && p.decided == c.orderID() {
+			have++
+		}
+	}
+	return have >= shard.Quorum()
 }

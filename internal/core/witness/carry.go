@@ -105,7 +105,7 @@ func (w *Witness) receiveCarried(from core.Peer, m *wire.Carried) {
 	if _, stamped := k.stamped[m.Origin()]; stamped || k.find(m.Origin()) >= 0 || k.bytes[m.Origin().Shard] >= parcelBytes {
 		return
 	}
-	if err := verify.Carried(w.Newest, w.Shard, m); err != nil {
+	if err := verify.Carried(w.Common, w.Shard, m); err != nil {
 		w.env.Log().Warn("dropped a parcel", "from", m.Origin().Shard, "err", err)
 		return
 	}

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 )
@@ -32,8 +31,15 @@ func TestAnHonestLeaderIsNotRefusedForHearingOfAChangeFirst(t *testing.T) {
 	}
 	w.Drop(sim.From(c.Node), ofSecondShard)
 	transfer.Commit("paid", "paid")
-	w.Until(3*time.Second, func() bool { return refused })
-	knownbug.Shows(t, "change-costs-honest-leader-an-epoch", refused, "witnesses refuse an honest leader's batch, which has an outcome of the first shard's new witnesses")
+	epoch := w.Certified(1).Epoch
+	if w.Until(3*time.Second, func() bool { return refused }) || w.Certified(1).Epoch != epoch {
+		t.Error("witnesses refuse an honest leader's batch, which has an outcome of the first shard's new witnesses")
+	}
+	for _, n := range w.Witnesses {
+		if held := n.Witness(1).Evidence(); len(held) > 0 {
+			t.Errorf("%v holds evidence: %s", n, held[0].Summary)
+		}
+	}
 
 	late.Remove()
 	takesEffect(t, w, order)
