@@ -39,11 +39,12 @@ The slowest transfers are those that meet the longest slices. About 1 ms at a wa
 | The time from a proposal to its header, against the witness's own replay | It misses stops that fall between batches. On a busy machine a batch took 0.5 to 4.6 ms on the same cores without our fault, and 1.0 to 1.4 with stops of 5 or 50 ms. |
 | How late the coordinator's own heartbeat is | Our first choice, since it needs no system call. The table shows that it is useless. Go's timers are up to a millisecond late in a process with little to do, and a standby replays in its turn. |
 | The kernel's count of time spent waiting for a core | A sound standby has 40%, and a stopped leader less. It also needs a second count for a hypervisor's share, and Linux. |
-| **How late a thread wakes from a sleep in the kernel** | We built this. It sees every kind of loss above, and neither links nor the core's long turns. |
+| How late a thread wakes from a **nap** in the kernel | It sees neither links nor the core's long turns, and a stop gave 1 to 8 ms against 0.1. But the kernel lets a sleeper pass a busy loop, which gave only 0.1 to 1.3. With naps alone, the lead stayed for all 7 s under slices of 1 ms, and on a noisy machine under busy loops. |
+| **The worse of a nap, and the kernel's count times the share of the cores that others took** | We built this. Each covers what the other misses. The second factor takes a sound standby's 40% to next to nothing. |
 
 A coordinator whose own load fills its cores also wakes late, and would on any host. So each nap counts only for the share of the cores that the process left unused.
 
-Only the coordinator can measure this, so it needs two fields in its heartbeat, and rules 6. We had wanted a rule without them, and found none that leaves slow links alone.
+Only the coordinator can measure these, so it needs two fields in its heartbeat, and rules 6. We had wanted a rule without them, and found none that leaves slow links alone.
 
 ## The rule
 
@@ -70,3 +71,37 @@ The longest tells a leader that feigns distance from links that are slow for all
 
 All of them together get one trial a minute, and then half as many, down to one an hour.
 
+
+## The result
+
+The same load and machine, with one run for each row. The host took under 0.1 cores. The fault begins with the first second.
+
+| the leader's host | a transfer's p50 before, ms | in seconds 1 to 6 | its p99 in seconds 4 to 6 | longest gap, ms | lateness of the leader, and the standby, ms |
+|---|---|---|---|---|---|
+| a busy loop on each core | 8 | 24, 20, 8, 8, 8, 8 | 11 to 18 | 23 | 1.1 to 2.2; 0.1 |
+| the same with eight cores each | 9 | 22, 19, 9, 10, 9, 9 | 13 to 18 | 29 | 1.1 to 1.7; 0.1 |
+| slices of 1 ms | 8 | 17, 15, 9, 9, 8, 9 | 12 to 13 | 14 | 0.8 to 1.0; 0.1 |
+| of 4 ms | 8 | 16, 11, 8, 8, 7, 8 | 11 | 15 | 1.1 to 2.0; 0.1 |
+| of 15 ms | 8 | 17, 10, 7, 7, 7, 7 | 10 to 11 | 46 | 1.1 to 2.1; 0.1 |
+| stopped for 5 ms of 10 | 8 | 21, 16, 7, 7, 7, 8 | 10 | 9 | 6 to 8; 0.1 |
+| a busy loop on each, at 5,000 grants a second | 6 | 12, 10, 7, 6, 7 | 8 to 9 | 15 | 1.3 to 1.6; 0.1 |
+
+Each took one epoch, and no call failed. The target was 1.5 times normal after 3 s. These took none:
+
+| | lateness of the leader, and the standby, ms |
+|---|---|
+| both hosts have busy loops for 5 s, and then slices of 4 ms for 5 | 1.2 to 1.9; 0.8 to 2.4 |
+| sound, with two cores each at 400,000 | 0.3 to 0.8; 0.2 to 0.4 |
+| sound, with 2,000 clients | 0.1 to 0.2; 0.1 to 0.2 |
+| all nodes share 32 cores, at 400,000 | 0.1 to 0.2; 0.3 to 0.5 |
+
+With naps alone, all the end-to-end tests ran under the race detector on four crowded cores. No trial was due in them, and one cluster came half of the way.
+
+**Cost.** A coordinator that is not idle wakes up to 50 more times a second, and reads the kernel's counts four times. A heartbeat has 16 more bytes.
+
+## What stands in the way
+
+- **A real hypervisor was not staged.** The first figures came from one. Two early runs here had one that took 2 to 5 cores from all nodes alike, and naps rose from 0.1 ms to between 0.2 and 0.7 on both coordinators.
+- **A second slow host within the rest** is borne until the rest ends, which is a minute at first.
+- **The standby's distance from the clients is not known.** We take its distance from the witnesses for it. Nothing undoes a trial that has made rounds worse.
+- **A host that is slow in another way,** such as a processor at half of its clock rate, or a quota that the leader's own load uses up, may not show. Nor does a leader that is slow on purpose and says that its host is sound.
