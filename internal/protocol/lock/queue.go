@@ -39,6 +39,9 @@ type Queue[T any] struct {
 // Empty reports whether no ticket is open.
 func (q *Queue[T]) Empty() bool { return q.ends[all].first == nil }
 
+// Waits reports whether a ticket has yet to be granted.
+func (q *Queue[T]) Waits() bool { return q.waiting != nil }
+
 // Oldest returns the oldest open ticket, or nil.
 func (q *Queue[T]) Oldest() *Place[T] { return q.ends[all].first }
 
