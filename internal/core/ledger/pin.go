@@ -81,19 +81,26 @@ func (l *Ledger) orphan(req *request) wire.Fact {
 
 // pin is acquire for a request that names its home.
 func (l *Ledger) pin(s *session, op *wire.Op, hashes []hashed) wire.Answer {
-	if !l.mayBeHome(op.Across.Home.Shard) {
+	if !l.mayPin(s, op) {
 		return wire.Nonsense
-	}
-	if l.has(wire.OrphansNameSigner) && s.oneSigner() && !s.showsSigner() {
-		return wire.Nonsense // its home would not heed the orphan, and could commit without it
 	}
 	answer := l.acquire(s, op, hashes)
 	if answer == 0 {
-		req := s.requests.Get(op.Number)
-		req.cross = &crossing{home: op.Across.Home, hasHome: true, warned: l.fullFor(s), frozen: l.freeze.state != cluster.Thawed}
-		l.notePinned(req)
+		l.makePin(s.requests.Get(op.Number), op)
 	}
 	return answer
+}
+
+// mayPin reports whether the home that op names could decide it. A home would not heed
+// the orphan of a session that has yet to show its client's signer, and could commit without it.
+func (l *Ledger) mayPin(s *session, op *wire.Op) bool {
+	return l.mayBeHome(op.Across.Home.Shard) && (!l.has(wire.OrphansNameSigner) || !s.oneSigner() || s.showsSigner())
+}
+
+// makePin gives a request that has just been opened its home.
+func (l *Ledger) makePin(req *request, op *wire.Op) {
+	req.cross = &crossing{home: op.Across.Home, hasHome: true, warned: l.fullFor(req.session), frozen: l.freeze.state != cluster.Thawed}
+	l.notePinned(req)
 }
 
 // decide commits a whole transfer at its home.
@@ -123,7 +130,7 @@ func (l *Ledger) decide(s *session, op *wire.Op) wire.Answer {
 		}
 		return wire.Overloaded
 	}
-	l.rememberLegs(req, legs, op.Writes)
+	l.rememberLegs(s, req.op, legs, op.Writes)
 	l.close(req, committed, op.Writes)
 	return 0
 }
@@ -137,10 +144,10 @@ func (l *Ledger) takesRoomFor(home *request, legs wire.Legs) bool {
 }
 
 // rememberLegs must come just before the home's own writes.
-func (l *Ledger) rememberLegs(home *request, legs wire.Legs, own []wire.Write) {
+func (l *Ledger) rememberLegs(s *session, home uint64, legs wire.Legs, own []wire.Write) {
 	m := newRemembered(l.uptime.total, legs)
-	l.noteLegs(home, m, legs, own)
-	l.remember(home.session, home.op, remembered{}, m)
+	l.noteLegs(s, home, m, legs, own)
+	l.remember(s, home, remembered{}, m)
 }
 
 // forgetLegs drops a commit, if it is remembered.

@@ -92,7 +92,7 @@ func (l *Ledger) jumps(req *request, d debt) bool {
 		if p.shard != d.shard || first == nil || first.hasHome() != req.hasHome() || !first.olderThan(req) {
 			return false
 		}
-		if _, its := l.taken(first, d.shard); *its > *own || first.session.taken[d.shard] > req.session.taken[d.shard] {
+		if _, its := l.taken(first, d.shard); *its > *own || first.session.hasTaken(d.shard) > req.session.hasTaken(d.shard) {
 			return false
 		}
 		*all, *own = *all+d.bytes, *own+d.bytes
@@ -115,13 +115,25 @@ func (l *Ledger) hasRoom(req *request, d debt) bool {
 	if req.hasHome() {
 		return l.mayReserve(s, d.shard, d.bytes)
 	}
+	return l.mayOwe(s, d)
+}
+
+// mayOwe reports whether a session has room to remember a leg.
+func (l *Ledger) mayOwe(s *session, d debt) bool {
 	pool, parts := l.debtPool()
 	return !l.has(wire.CommitPool) || admits(pool, parts, l.debts, s.quota.debts, s.owed, d)
 }
 
 func (s *session) take(shard uint16, bytes int) {
 	if s.taken == nil {
-		s.taken = map[uint16]int{}
+		s.taken = make(debts, len(s.quota.debts))
 	}
 	s.taken[shard] += bytes
+}
+
+func (s *session) hasTaken(shard uint16) int {
+	if s.taken == nil {
+		return 0
+	}
+	return s.taken[shard]
 }

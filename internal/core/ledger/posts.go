@@ -100,7 +100,7 @@ func (l *Ledger) post(s *session, plan *wire.Plan) {
 	if l.decides(plan) {
 		home := l.homeFor(s, plan.Post)
 		l.close(home, committed, nil)
-		l.rememberLegs(home, plan.Post.Legs, l.result.Writes)
+		l.rememberLegs(s, home.op, plan.Post.Legs, l.result.Writes)
 	}
 }
 
