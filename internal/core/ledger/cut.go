@@ -15,20 +15,23 @@ import (
 // commit, and a home's commit with each pin, written or still held. A pin that
 // ends without its write cites the home's refusal, so no cut joins it to a commit that was dropped.
 
-// follow notes that what comes next depends on another shard's batch. It leaves the old list as it was, for an undo.
-func (l *Ledger) follow(cites *[]wire.Citation, shard uint16, batch wire.Citation) {
-	if *cites == nil || batch.Index > (*cites)[shard].Index {
-		next := make([]wire.Citation, len(l.file.Shards))
-		copy(next, *cites)
-		next[shard], *cites = batch, next
-		l.noteCite(shard, batch)
+// follow notes that what comes next depends on another shard's batch. It leaves the list from before this batch as it was, for an undo.
+func (l *Ledger) follow(cites *[]wire.Citation, before []wire.Citation, shard uint16, batch wire.Citation) {
+	if *cites != nil && batch.Index <= (*cites)[shard].Index {
+		return
 	}
+	if len(*cites) == 0 || len(before) > 0 && &(*cites)[0] == &before[0] {
+		*cites = make([]wire.Citation, len(l.file.Shards))
+		copy(*cites, before)
+	}
+	(*cites)[shard] = batch
+	l.noteCite(shard, batch)
 }
 
 // cite is kept by session, so that a false one is traced to its worker and goes with it.
 func (l *Ledger) cite(s *session, op *wire.Op) {
 	if op.Shard != l.shard && int(op.Shard) < len(l.file.Shards) && l.may(s, cluster.Worker) {
-		l.follow(&s.cites, op.Shard, wire.Citation{Index: op.Number, Hash: op.Hash})
+		l.follow(&s.cites, l.work.journal.sessions[s.inJournal].was.cites, op.Shard, wire.Citation{Index: op.Number, Hash: op.Hash})
 		s.citedAt = l.age
 	}
 }

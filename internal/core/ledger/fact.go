@@ -68,7 +68,7 @@ func (m remembered) facts(home wire.Ref) (facts []wire.Fact) {
 
 // unpack applies what another shard has certified.
 func (l *Ledger) unpack(m *wire.Carried) {
-	l.follow(&l.carried, m.Origin().Shard, m.Headers[0].Cite(l.file.ID))
+	l.follow(&l.carried, l.work.journal.carried, m.Origin().Shard, m.Headers[0].Cite(l.file.ID))
 	answered := map[*session]answers{}
 	unpin := func(f wire.Fact) {
 		if s := l.unpin(f); s != nil {

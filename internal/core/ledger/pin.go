@@ -176,7 +176,7 @@ func (l *Ledger) remember(s *session, op uint64, was, now remembered) {
 	l.touch(s)
 	s.keepBytes(len(now.legs) - len(was.legs))
 	s.owed += len(now.legs) - len(was.legs)
-	if s.keep(op, was, now); now.legs != nil {
+	if s.keep(op, was, now); now.legs != nil && len(s.remembered) == 1 {
 		l.crossed[s] = true
 	}
 	l.onUndo(func() { s.keep(op, now, was) })
