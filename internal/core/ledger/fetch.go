@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 
+	"github.com/lockledger/lockledger/internal/base/opmap"
 	"github.com/lockledger/lockledger/internal/base/prefetch"
 	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/protocol/lock"
@@ -16,6 +17,9 @@ const lead = 256
 
 // Only so many of a request's records are fetched with its group: any number of short operations may name it, and yet not end it.
 const fetchedClaims = 8
+
+// So many of the tickets behind one that ends are fetched, as long as they are readers'.
+const fetchedReaders = 4
 
 // fetchGroup has a loop for each kind of place. A loop that only loads gets furthest ahead of its misses.
 func (l *Ledger) fetchGroup() {
@@ -37,6 +41,9 @@ func (l *Ledger) fetchGroup() {
 		s := a.group[i].frame.session
 		open := &s.requests.lone
 		sum += open.Fetch(a.group[i].op.Number) + open.Fetch(s.lastOp+2) + open.Fetch(s.lastOp+6) // and the lines of its next few requests
+		if firm := &s.requests.firm; firm.Large() {
+			sum += a.fetchFirm(&a.group[i], firm)
+		}
 	}
 	for _, c := range a.closers {
 		a.needRequest(c)
@@ -105,6 +112,14 @@ func (a *ahead) needRequest(c closer) {
 	} else if req := c.open.firm.Get(c.op); req != nil {
 		a.requests = append(a.requests, req)
 	}
+}
+
+// fetchFirm loads the places that an operation or a run has among its session's firm requests.
+func (a *ahead) fetchFirm(u *upcoming, firm *opmap.Map[request]) (sum byte) {
+	for i := u.run.first; i < u.run.end; i++ {
+		sum += firm.Fetch(a.plain.Ops[i].Number)
+	}
+	return sum + firm.Fetch(u.op.Number)
 }
 
 // needReleased is needRequest for the releases in a run.
@@ -186,33 +201,43 @@ func (l *Ledger) fetchNeighbours() {
 		if r == nil || r.queue == 0 {
 			continue
 		}
-		if newest := l.queues[r.queue].Newest(); newest != nil {
-			a.before = append(a.before, newest)
+		if q := &l.queues[r.queue]; !q.Empty() {
+			a.before = appendSome(append(a.before, q.Newest()), q.NewestExclusive())
 		} else {
 			prefetch.Soon(l.lone(r.queue))
 		}
 	}
 	for _, req := range a.requests {
 		for i := range req.claims[:min(len(req.claims), fetchedClaims)] {
-			if c := req.claims[i].Previous(); c != nil {
-				a.before = append(a.before, c)
-			}
-			if c := req.claims[i].Next(); c != nil {
-				a.behind = append(a.behind, c)
-			}
+			c := &req.claims[i]
+			a.before, a.behind = appendSome(appendSome(a.before, c.Previous()), c.NextExclusive()), appendSome(a.behind, c.Next())
 		}
 	}
 	for _, c := range a.before {
 		sum += byte(c.Ticket)
 	}
-	for _, c := range a.behind {
-		sum += byte(c.Ticket)
-	}
-	for _, c := range a.behind {
-		sum += byte(c.Owner.request.op)
+	// Readers are granted together, and each is found through the one before.
+	for from, depth := 0, 0; depth < fetchedReaders && from < len(a.behind); depth++ {
+		last := a.behind[from:]
+		for _, c := range last {
+			sum += byte(c.Ticket)
+		}
+		from = len(a.behind)
+		for _, c := range last {
+			if sum += byte(c.Owner.request.op); c.Mode == lock.Shared {
+				a.behind = appendSome(a.behind, c.Next())
+			}
+		}
 	}
 	prefetch.Keep(sum)
 	a.before, a.behind = emptied(a.before), emptied(a.behind)
+}
+
+func appendSome(claims []*claim, c *claim) []*claim {
+	if c == nil {
+		return claims
+	}
+	return append(claims, c)
 }
 
 // fetchRest fetches the records of a long request that its group has left out.

@@ -24,6 +24,14 @@ func (p *Place[T]) Previous() *Place[T] { return p.links[all].prev }
 // Next returns the open ticket after p, or nil.
 func (p *Place[T]) Next() *Place[T] { return p.links[all].next }
 
+// NextExclusive returns the exclusive ticket after p, if p is one too. Otherwise it is nil.
+func (p *Place[T]) NextExclusive() *Place[T] {
+	if p.Mode != Exclusive {
+		return nil
+	}
+	return p.links[exclusive].next
+}
+
 // Alone reports whether p is its record's only open ticket.
 func (p *Place[T]) Alone() bool { return p.links[all].prev == nil && p.links[all].next == nil }
 
@@ -47,6 +55,9 @@ func (q *Queue[T]) Oldest() *Place[T] { return q.ends[all].first }
 
 // Newest returns the newest open ticket, or nil.
 func (q *Queue[T]) Newest() *Place[T] { return q.ends[all].last }
+
+// NewestExclusive returns the newest exclusive ticket that is open, or nil.
+func (q *Queue[T]) NewestExclusive() *Place[T] { return q.ends[exclusive].last }
 
 // Places yields the open tickets, oldest first.
 func (q *Queue[T]) Places(yield func(*Place[T]) bool) {
