@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -40,7 +41,7 @@ func newShardsUnder(t *testing.T, rules uint16) *shards {
 	return s
 }
 
-// append applies every batch three times: to be undone, for good, and to a copy from a snapshot.
+// append applies every batch three times: to be undone, for good, and by general steps to a copy from a snapshot.
 func (s *shards) append(l *lt.Log, body wire.Body) *lt.Batch {
 	s.t.Helper()
 	body.Settles = l.Settle(l.Ledger.Tip())
@@ -52,10 +53,11 @@ func (s *shards) append(l *lt.Log, body wire.Body) *lt.Batch {
 	b := l.Append(body)
 	loaded, err := load(l.File, l.Shard, before)
 	if err == nil {
+		loaded.General = math.MaxUint64
 		_, err = loaded.Replay(&b.Header, &b.Body)
 	}
 	if err != nil || b.Header != undone.Header || !alike(loaded, l.Ledger) || loaded.Accounts() != l.Ledger.Accounts() {
-		s.t.Fatalf("a batch has another result after an undo or a snapshot: %v", err)
+		s.t.Fatalf("a batch has another result after an undo, or by general steps after a snapshot: %v", err)
 	}
 	s.post(b)
 	return b
