@@ -9,13 +9,18 @@ import (
 // This file paces batches while clients wait for each other's locks. A contended record
 // changes hands once a round, and pacing is a good part of one. See journal/standing-queues.md.
 
-// With so many queues moving in the batches in flight, nearly every batch would hurry.
-const manyQueues = 6
+const (
+	// With so many queues moving in the batches in flight, nearly every batch would hurry.
+	manyQueues = 6
+	// Fewer sessions than this make no wave of frames that is worth waiting for.
+	leastWave = 8
+)
 
 // dueForQueues is when the next batch is cut, given when it would be if nobody waited.
 //
-// A batch that frees an awaited record hurries, while those are few or the witnesses are quick. Otherwise hurried batches would only wait for
-// each other at the witnesses. Each delivery then brings a frame from about every session that it reaches, and the batch waits for those.
+// A batch that frees an awaited record hurries, while those are few or the witnesses keep up: they are quick, or rounds are long. Otherwise
+// hurried batches would only wait for each other there. Each delivery then brings a frame from about every session that it reaches,
+// and the batch waits for those.
 func (c *Coordinator) dueForQueues(due time.Duration) time.Duration {
 	t, in := c.term, &c.intake
 	last, hurried := t.pacer.Last(), t.pacer.Round()/(core.MaxInFlight/2)
@@ -23,13 +28,14 @@ func (c *Coordinator) dueForQueues(due time.Duration) time.Duration {
 	for _, f := range t.flight {
 		queues, sessions = queues+f.result.Queues, len(f.result.Parts)
 	}
-	switch mayHurry := queues < manyQueues || t.pacer.Gap < (batchGap+longestGap)/2; {
+	keepUp := t.pacer.Gap <= max(hurried, (batchGap+longestGap)/2)
+	switch mayHurry := queues < manyQueues || sessions < leastWave || keepUp; {
 	case mayHurry && in.urgent:
 		return min(due, last+hurried)
 	case mayHurry:
 		return due
 	case len(in.ready) >= sessions-sessions/16 || in.bytes >= batchBytes/2:
-		return min(due, last+max(hurried, batchGap))
+		return min(due, last+batchGap)
 	}
 	return max(due, last+t.pacer.Gap*3/2)
 }
