@@ -51,3 +51,36 @@ func TestWitnessesThatMissedABurstAreNeededWithoutAGap(t *testing.T) {
 	}
 	knownbug.Shows(t, "missed-burst-stops-shard", gapAfterBurst(t, 10*time.Second) > target, "grants stop until the witnesses have caught up")
 }
+
+// A returning witness fetches the log, so the frames that were certified meanwhile would only delay it.
+func TestAWitnessThatHasStoppedReadingIsNotSentEveryWrite(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	w := start(t, sim.Config{CheckpointAfter: 1 << 30})
+	s, c, stopped := &surge{World: w, value: noise(0, 8000)}, w.AddClient(cluster.Worker, 0), w.Witnesses[2]
+	relayed := map[*sim.Node]int{}
+	w.Drop(sim.Is[*wire.Relay], func(p *sim.Packet) bool {
+		relayed[p.To] += p.Size()
+		return false
+	})
+	// percent is how much of what a sound witness is sent the stopped one is.
+	percent := func(writes int) int {
+		for clear(relayed); writes > 0; writes-- {
+			s.job(c, true, time.Second, func(bool) {})
+			w.Run(5 * time.Millisecond)
+		}
+		w.Run(8 * time.Second) // for what is in the link
+		return 100 * relayed[stopped] / relayed[w.Witnesses[0]]
+	}
+	percent(1)
+	stopped.Bandwidth = 600_000 // so that the link has a backlog
+	stopped.Pause()
+	if got := percent(700); got > 50 {
+		t.Errorf("%d%% of the frames wait for a witness that reads none", got)
+	}
+	stopped.Bandwidth = 0
+	stopped.Resume()
+	if got := percent(10); got < 100 {
+		t.Errorf("after its return it is sent only %d%% of the frames", got)
+	}
+}
