@@ -12,7 +12,7 @@ import (
 const (
 	// With so many queues moving in the batches in flight, nearly every batch would hurry.
 	manyQueues = 6
-	// Fewer sessions than this make no wave of frames that is worth waiting for.
+	// Fewer clients than this make no wave of frames that is worth waiting for.
 	leastWave = 8
 )
 
@@ -26,10 +26,10 @@ func (c *Coordinator) dueForQueues(due time.Duration) time.Duration {
 	last, hurried := t.pacer.Last(), t.pacer.Round()/(core.MaxInFlight/2)
 	queues, sessions := 0, 0
 	for _, f := range t.flight {
-		queues, sessions = queues+f.result.Queues, len(f.result.Parts)
+		queues, sessions = queues+f.result.Queues, max(sessions, len(f.result.Parts))
 	}
 	keepUp := t.pacer.Gap <= max(hurried, (batchGap+longestGap)/2)
-	switch mayHurry := queues < manyQueues || sessions < leastWave || keepUp; {
+	switch mayHurry := queues < manyQueues || len(c.routes.byPeer) < leastWave || keepUp; {
 	case mayHurry && in.urgent:
 		return min(due, last+hurried)
 	case mayHurry:

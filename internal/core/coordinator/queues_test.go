@@ -26,6 +26,10 @@ func TestPaceWhileClientsWaitForLocks(t *testing.T) {
 		result := &ledger.Result{Queues: c.queues, Parts: make([]ledger.Part, sessions)}
 		leader := &Coordinator{term: &term{pacer: core.Pacer{Gap: c.gap}, flight: []*flight{{result: result}}}}
 		leader.term.pacer.Finished(0, c.round)
+		leader.routes.byPeer = map[core.Peer]*route{}
+		for n := range sessions {
+			leader.routes.byPeer[core.Peer{N: n}] = nil
+		}
 		leader.intake = intake{ready: make([]*arrival, c.frames), bytes: c.bytes, urgent: c.urgent}
 		if got := leader.dueForQueues(usual); got != c.want {
 			t.Errorf("%s: the next batch is due after %v, want %v", name, got, c.want)
