@@ -41,7 +41,7 @@ func (l *Ledger) fetchGroup() {
 		s := a.group[i].frame.session
 		open := &s.requests.lone
 		sum += open.Fetch(a.group[i].op.Number) + open.Fetch(s.lastOp+2) + open.Fetch(s.lastOp+6) // and the lines of its next few requests
-		if firm := &s.requests.firm; firm.Len() > open.Len() { // most of its requests wait
+		if firm := &s.requests.firm; firm.Len() > open.Len() {                                    // most of its requests wait
 			sum += a.fetchFirm(&a.group[i], firm)
 		}
 	}
