@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/host/node"
 	"github.com/lockledger/lockledger/internal/host/profiles"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/tools/local"
@@ -112,7 +113,11 @@ func (c *upCommand) archive(ctx context.Context, running *local.Cluster) (wait f
 	if c.Admin {
 		keeper.Admin = "127.0.0.1:0"
 	}
+	untune := node.TuneCollector() // its heap is small, and Go would collect ten times a second
 	var keeping sync.WaitGroup
 	keeping.Go(func() { keeper.keepUp(ctx) })
-	return keeping.Wait
+	return func() {
+		keeping.Wait()
+		untune()
+	}
 }
