@@ -61,7 +61,7 @@ At 120,000 the last were last because they met a collection. In the burst they q
 
 ### A growing table's memory is made beforehand
 
-The table of records, its indexes and the arena grow by large runs. Go clears a run if it reuses memory, which took 25 to 48 ms, and the first write to each huge page took 7.
+The table of records, its indexes and the arena grow by large runs. Making one took up to 48 ms, probably because Go clears memory that it reuses. The first write to each huge page then took 7.
 Both happened in the replay. Every node grows in the same batch, so no majority hid that. Now another goroutine makes the next run, once the last is nearly used up.
 
 `BenchmarkGrowth` replays 3 million grants on an empty ledger. These are three runs each, in turns, on four cores of a busy machine.
@@ -83,7 +83,7 @@ With so small a heap `up` then collected five to ten times a second, so it now t
 |---|---|---|---|
 | before | 262 | 62,000 | 2.5 |
 | one encoder | 80 | 20,000 | 2.6 |
-| and the node's collector | 129 | 27,000 | 2.1, with fewer and larger batches |
+| and the node's collector | 129 | 27,000 | 2.1, in an overloaded run |
 
 We had expected a warm encoder to be faster, and it is not. This saves memory, and we showed no gain in latency.
 
@@ -106,18 +106,18 @@ To keep them out of the p99 at 120,000, it would have to cut a grant's 945 bytes
 
 All of those together come to a factor of 1.7, which is too little, so we built none. A ballast in the library would meet the aim at 120,000. But it would only overrule the program's own `GOGC`, and [we refused it before](threads.md#the-clients-collector).
 
-**In the burst the shard has no time to spare after such a stop.** A grant on a new cluster takes the replay 1.85 µs in the median batch, where the mean is 1.65 once the records exist. Half of the reads make a record, which lapses and is swept away. That sweep is an eighth of the replay.
+**In the burst the shard has no time to spare after such a stop.** A grant on a new cluster takes the replay 1.85 µs in the median batch, where the mean is 1.65 once the records exist. By arithmetic half of the reads make a record, which lapses and is swept away. That sweep is an eighth of the replay.
 A small shard also writes checkpoints in a burst, since its log may not pass twice its data. We lifted that bound in one run, from which the host took 5 cores, so we do not know what it costs.
 
 ## A program's first second
 
 [An earlier page](replay-at-the-knee.md#a-programs-first-second) found no cause for this. It is the first growth of 25,000 stacks, from 2 KB to 4. A trial had each worker grow its stack before the load began.
-The first second's p99 was then 83 ms, most of it a collection, against 221 to 376 in six runs without. The host took 2 cores or more from all of them.
+The first second's p99 was then 83 ms, most of it a collection, against 221 to 376 in six runs without. The host took 1.8 to 5.9 cores from all of them.
 We think that Go first touches a stack's memory under a lock that all threads share, and a new page takes this virtual machine about 12 µs. That would allow some 80,000 growths a second.
 
 It would also explain why a goroutine for each job can collapse. Twice the host took so much that the burst was too much for the cluster. The program then started only 63,000 and 119,000 grants a second, while the pool carried 358,000 and 389,000.
 
-A call passes 2 KB by about 400 bytes in this program, whose own frames take 460. Flattening the library's calls would help only programs that are as shallow, so we did not.
+By the sizes of its frames, a call passes 2 KB by about 350 bytes in this program, whose own take 460. Flattening the library's calls would help only programs that are as shallow, so we did not.
 
 ## Wrong guesses
 

@@ -88,6 +88,7 @@ func (b *bank) read(ctx context.Context, c *lockledger.Client) error {
 		return err
 	}
 	if err := b.enter(g, account, i, 1); err != nil {
+		g.Drop()
 		return err
 	}
 	b.accounts[i].holders.Add(-1)
@@ -106,6 +107,7 @@ func (b *bank) transfer(ctx context.Context, c *lockledger.Client) error {
 	}
 	for n, i := range parties {
 		if err := b.enter(g, names[n], i, writer); err != nil {
+			g.Drop()
 			return err
 		}
 		var room [valueBytes]byte

@@ -21,7 +21,7 @@ type job struct {
 	transfer bool
 }
 
-// drive starts each job when it falls due, however far behind the workers are. It stops at the first error or wrong answer.
+// drive starts each job when it falls due, however far behind the workers are. An error or a wrong answer ends it after that phase.
 func drive(ctx context.Context, b *bank, workers int, schedule []*phase) error {
 	running, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
