@@ -45,7 +45,7 @@ func (n *naps) take() {
 		use := readCoreUse()
 		n.counted, n.countedAt, n.byRivals = use, time.Now(), use.waitSince(n.counted)
 	}
-	n.late.Store(int64(max(nap(rand.N(core.LongestNap)), n.byRivals))) //nolint:gosec // it guards nothing
+	n.late.Store(int64(max(nap(rand.N(core.LongestNap)), n.byRivals)))
 	n.napping.Store(false)
 }
 

@@ -27,7 +27,7 @@ func readCoreUse() (u coreUse) {
 	text, _ := os.ReadFile("/proc/stat")
 	for line := range strings.Lines(string(text)) {
 		var core int
-		var user, nice, system, idle, disk, irq, softIRQ, steal time.Duration
+		var user, nice, system, idle, disk, irq, softIRQ, steal int64
 		if strings.HasPrefix(line, "cpu ") { // the sum of all
 			continue
 		}
@@ -35,8 +35,8 @@ func readCoreUse() (u coreUse) {
 			break
 		}
 		if allowed.IsSet(core) {
-			u.busy += (user + nice + system + steal) * userTick
-			u.all += (user + nice + system + steal + idle + disk + irq + softIRQ) * userTick
+			u.busy += time.Duration(user+nice+system+steal) * userTick
+			u.all += time.Duration(user+nice+system+steal+idle+disk+irq+softIRQ) * userTick
 		}
 	}
 	return u
