@@ -47,3 +47,5 @@ The host took less from them than from the earlier runs, so part of the gain is 
 **Both targets are missed.** Letting writes wait gained nothing, and was removed ("Let a crowd's writes wait for company too").
 In both loads the clients take 10 or 11 of the 32 cores and the nodes 14. With 250 clients, a batch's deliveries wake a hundred of them at once, and the load generator itself starts jobs 11 ms late at its p99.
 A batch then takes 8.6 ms to its certificate, though no thread is full. We think that those waves take the nodes' cores, and have not tested that on separate machines.
+
+A [second rule](reads-that-ride.md) now goes by the sessions in a batch, and so needs no queue to act on.
