@@ -40,12 +40,12 @@ Before, every step that needs a processor took two to four times as long as now,
 
 ## Options
 
-**Bounds first.** These had reads wait for two rounds, and are one run each with 250 clients. "Time bounds for a crowd behind switches" has them.
+**Bounds first.** These had reads wait for two rounds, and are one run each with 250 clients. "Time bounds for a crowd behind switches" has them, as a patch.
 
 | | a transfer's p50, p99 | |
 |---|---|---|
 | as it was | 23.3, 47.6 [0.3] | |
-| reads wait for two rounds | 14.2, 33.8 [0.4] | landed first |
+| reads wait for two rounds | 14.2, 33.8 [0.4] | the commit "Let a crowd's reads ride with its writes" |
 | that, and no relays at all | 13.6, 29.4 [0.5] | only a bound, and a small one |
 | that, and offers 6 ms later | 16.1, 38.4 [0.5] | no gain |
 | that, and no collection in any process | 42, 69 [0.5] | we think that fresh memory costs a virtual machine more than collecting |
@@ -54,7 +54,7 @@ Before, every step that needs a processor took two to four times as long as now,
 The processor's profile was flat. In a client, system calls took 23%, certificates 15, the scheduler 10 and signing 6. In a witness, system calls took 31% and the replay 14. In the leader, system calls took 28% and frames' signatures 22.
 Nearly all of that is paid by the frame. So only fewer frames could gain much, and the time that they saved came back several times over, since it shortened every queue for a processor.
 
-**How long to wait.** Six variants took turns within one cluster, for 2.5 s each. "Time a crowd's waits behind switches" has them. These are the runs from which the host took nothing: one with 250 clients, and two with 2,000. All have [four lanes](signatures-in-lanes.md#four-lanes-of-avx2).
+**How long to wait.** Six variants took turns within one cluster, for 2.5 s each. "Time a crowd's waits behind switches" has them, as a patch. These are the runs from which the host took nothing: one with 250 clients, and two with 2,000. All have [four lanes](signatures-in-lanes.md#four-lanes-of-avx2).
 
 | reads wait for up to | 250: a transfer's p50, p99 | a read's, to its grant | 2,000: a transfer's | a read's |
 |---|---|---|---|---|
@@ -116,5 +116,5 @@ A leader that feigns a crowd, or sends no `Hurry`, can so keep a write behind a 
 
 - Once the load is steady, the p99 is 54 to 59, in the variants above. The trace of a run whose report had 120 also gives 57. Its window begins only when the load has noted the phase, so we think that the rest is the phase's first moments.
   The load then grows fourfold, 2 s after the clients' first calls. Sessions need several frames to learn of the crowd and of their own pace, and at about that time the leader builds a table for each of 2,000 keys. We did not tell those apart.
-- Of the steady tail, 89% met a collection in the client's process. Calls then wait 49 ms to start, to be framed and to wake, against 6. Each process has 3,000 goroutines and 1,750 links.
+- Of the steady tail, 89% met a collection in the client's process. Calls then wait 49 ms to start, to be framed and to wake, against 6. Each process has 3,000 workers and 1,750 links.
 - The machine is still full: 21 cores compute or use sockets, and 8.6 threads wait for one. A write's two frames, five relays and two certificates can wait for no company.
