@@ -6,11 +6,11 @@
 
 **Cause.** An agent lets 32 MiB of a stream's requests wait, and refuses the rest with no proof. The Python, TypeScript and Java packages counted only calls.
 
-**Fix.** A new call leaves the package's line only while the unanswered ones weigh under 32 MiB, counted as docs/stream.md says. Renewals and endings never wait there.
+**Fix.** On the network, a new call leaves the package's line only while the unanswered ones weigh under 32 MiB, counted as docs/stream.md says. Renewals and endings never wait there.
 
 **Test.** `test_a_worker_sends_no_more_than_its_agent_lets_wait` in test/streams, in all four languages. Without the fix each package has 600 writes under way. The first case then saved all 1,500.
 
-**Cost.** A small call can wait behind its own worker's large ones, as in Go.
+**Cost.** A small call can wait behind its own worker's large ones, as in Go. [A holder's can wait for ever](waiting-writes-stall-a-holders-read.md).
 
 **What failed.** The test first withheld every answer, and Java gave the agent up as silent: its `Stamp` was behind 32 MiB of its own writes on a starved machine. An honest agent would have answered those.
 It shows that a worker whose upload takes over 3 s, and gets no answer meanwhile, takes a sound agent for dead.

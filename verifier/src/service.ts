@@ -107,7 +107,7 @@ function agreedLeader(file: Cluster, said: Word[], quorum: number): string {
 
 const seenTogether = 60;
 
-/** From these rules on, witnesses agree on a conviction's date, and so may date one of an earlier set. */
+/** From these rules on, witnesses agree on a conviction's date, and so may still date it under a later set. */
 const agreedDates = 6;
 
 /** The set is the upper half of the epoch, which follows the charge and the shard. */
@@ -121,8 +121,8 @@ function* convicted(jury: Service[], file: Cluster, shard: number) {
     const latest = (sightings.get(hex(accusation)) ?? new Map<number, number>()).set(witness, seen);
     sightings.set(hex(accusation), latest);
     const ownSet = setOf(accusation);
-    const earlier = ownSet < set && file.rules >= agreedDates ? file.sets.get(BigInt(ownSet)) : undefined;
-    const own = ownSet === set ? file : earlier;
+    const earlier = ownSet < set ? file.sets.get(BigInt(ownSet)) : undefined;
+    const own = ownSet === set ? file : earlier && earlier.rules >= agreedDates ? earlier : undefined;
     const isOwn = (n: number) => own?.shards[shard]?.some(({ key }) => file.shards[shard]?.[n]?.key.equals(key));
     const together = [...latest].filter(([n, t]) => isOwn(n) && seen - t <= seenTogether);
     const dated = own !== undefined && together.length >= own.quorum(shard);

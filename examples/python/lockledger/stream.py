@@ -31,7 +31,7 @@ _HELLO_NUMBER = 1
 # So many new calls may be ahead of a renewal, commit or release. A Stamp's answer shows that the agent has read them,
 # and this process the answers before it. To count calls until their own answers would count those that wait for locks.
 _WINDOW = 512
-# The agent refuses requests while so many bytes of them wait, and a refusal leaves a write's outcome unknown.
+# An agent on the network refuses requests while so many bytes of them wait, which leaves a write's outcome unknown.
 _MAX_UNDER_WAY = 32 << 20
 _STAMP = Request("Stamp", {})
 
@@ -238,7 +238,7 @@ class Stream(asyncio.Protocol):
         while self._line and self._room:
             if (call := self._line[0]).number in self._calls:
                 weight = len(call.body) + 128 * (2 + len(call.request.locks))  # for itself, an id and each record
-                if self._under_way + weight > _MAX_UNDER_WAY and self._under_way:
+                if self._under_way + weight > _MAX_UNDER_WAY and self._under_way and self._route.wants_proofs:
                     break
                 call.weight, self._under_way, self._room = weight, self._under_way + weight, self._room - 1
                 self._outbox.append(call)

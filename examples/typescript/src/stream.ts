@@ -24,7 +24,7 @@ const [headSize, maxAnswer, helloNumber] = [9, 2 ** 31, 1];
  * and this process the answers before it. To count calls until their own answers would count those that wait for locks.
  */
 const windowSize = 512;
-/** The agent refuses requests while so many bytes of them wait, and a refusal leaves a write's outcome unknown. */
+/** An agent on the network refuses requests while so many bytes of them wait, which leaves a write's outcome unknown. */
 const maxUnderWay = 32 << 20;
 /** These take no signal from their callers. */
 const brief = [kinds.Release, kinds.HandOver];
@@ -235,7 +235,8 @@ export class Stream {
   /** Moves a new call to the outbox, if there is room for it. */
   #takeRoom(call: Call): boolean {
     const weight = call.body.length + 128 * (2 + call.request.locks.length); // for itself, an id and each record
-    if (this.#room === 0 || (this.#underWay > 0 && this.#underWay + weight > maxUnderWay)) {
+    const isTooMuch = this.route.canMove && this.#underWay > 0 && this.#underWay + weight > maxUnderWay;
+    if (this.#room === 0 || isTooMuch) {
       return false;
     }
     call.weight = weight;

@@ -45,15 +45,15 @@ func (d *Diary) sighting(a evidence.Accusation) wire.Sighting {
 }
 
 // Agree states the convictions on which the heard witnesses have all answered, and asks them about the others.
-// Those witnesses must be a quorum in good standing, with this one among them.
-func (d *Diary) Agree(heard uint16, quorum int) {
+// Those witnesses must be a quorum in good standing, with this one among them. It takes the time of day by most clocks.
+func (d *Diary) Agree(heard uint16, quorum int, now time.Time) {
 	// They take turns, since a cheat can cause any number, and peers may have had no room for some.
 	turn := d.toAsk[:min(len(d.toAsk), perStatement)]
 	d.toAsk = d.toAsk[len(turn):]
 	me, question := int(d.name.Witness), &wire.Sightings{Asks: true}
 	for _, u := range turn {
 		u.told[me] = d.sighting(u.Accusation)
-		if date, agreed := u.date(heard, quorum); agreed {
+		if date, agreed := u.date(heard, quorum, second(now)); agreed {
 			delete(d.undated, u.Accusation)
 			d.state(service.Conviction{Accusation: u.Accusation, Seen: date})
 		} else {
@@ -66,7 +66,8 @@ func (d *Diary) Agree(heard uint16, quorum int) {
 }
 
 // date is the earliest that a peer has stated, or else the time by which a quorum had seen the conviction.
-func (u *undated) date(heard uint16, quorum int) (date int64, agreed bool) {
+// That is no later than now, whatever a fast clock among them says.
+func (u *undated) date(heard uint16, quorum int, now int64) (date int64, agreed bool) {
 	var stated, seen []int64
 	for n, s := range u.told {
 		if heard &^= 1 << n; s.Stated {
@@ -80,7 +81,7 @@ func (u *undated) date(heard uint16, quorum int) (date int64, agreed bool) {
 	case len(stated) > 0:
 		return slices.Min(stated), true
 	case len(seen) >= quorum:
-		return seen[quorum-1], true
+		return min(seen[quorum-1], now), true
 	}
 	return 0, false
 }

@@ -58,11 +58,12 @@ func (w *Witness) noteService() {
 		m.Leader = uint8(n)
 	}
 	inQuorum := (w.good() || awaits) && bits.OnesCount16(m.Heard) >= w.shard.Quorum()
-	if inQuorum {
-		d.Agree(m.Heard, w.shard.Quorum())
+	early, late, known := w.timeOfDay()
+	if inQuorum && known && time.Duration(late-early) <= service.SeenTogether*time.Second { // or else it waits for another clock
+		d.Agree(m.Heard, w.shard.Quorum(), time.Unix(0, late))
 	}
 	m.Fit = w.keepsUpWith(foremost) && inQuorum && !w.slow() && w.wantsService()
-	m.Common, _, _ = w.timeOfDay()
+	m.Common = early
 	d.Note(m)
 	d.missed = 0
 }

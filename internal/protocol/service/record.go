@@ -72,7 +72,7 @@ func Judge(f *cluster.File, statements []*Statement) *Record {
 		all, present := sightings(juries[j]), &file.Shards[j.shard]
 		stated.note(all, present.Quorum(), LastSecond)
 		for earlier := range file.Line {
-			if set, then := earlier.Set(), &earlier.Shards[j.shard]; set == j.set || wire.AgreedConvictionDates.In(file.MaxRules()) {
+			if set, then := earlier.Set(), &earlier.Shards[j.shard]; set == j.set || wire.AgreedConvictionDates.In(earlier.MaxRules()) {
 				dated.note(slices.DeleteFunc(slices.Clone(all), func(c sighting) bool {
 					return c.Epoch.Set() != set || !slices.ContainsFunc(then.Witnesses, func(n cluster.Node) bool { return n.Key == present.Witnesses[c.witness].Key })
 				}), then.Quorum(), SeenTogether)
@@ -170,7 +170,7 @@ func (h *hearing) meet(needed int, among uint16) bool {
 //
 // A witness that is new or has refilled states old convictions again, and a claim with only such statements would move them
 // into its period. So a majority of the witnesses of a conviction's own epoch must have seen it together.
-// Once they agree on dates, they may sign it under a later set.
+// If they agreed on dates in that epoch, they may sign it under a later set.
 const SeenTogether = 60
 
 type sighting struct {

@@ -31,10 +31,10 @@ type claimed struct {
 	MS int64 `json:"furtherMs,omitempty"`
 }
 
-// Version 2 keeps three of the five witnesses, in other positions. Version 3 has rules under which they agree on dates.
+// Version 2 has rules under which witnesses agree on dates. Version 3 keeps three of the five, in other positions.
 var (
-	reseated = x.ChangeWitnesses(8, 9, 0, 1, 2)
-	agreeing = reseated.Change(func(f *cluster.File) { f.Rules = 6 })
+	raisedToSix = x.Change(func(f *cluster.File) { f.Rules = 6 })
+	agreeing    = raisedToSix.ChangeWitnesses(8, 9, 0, 1, 2)
 )
 
 // around returns the seconds between two that count from now, which is a midnight.
@@ -77,6 +77,8 @@ func claimCases() []claimed {
 	fork := func(seen int64) service.Statement {
 		return service.Statement{Convictions: []service.Conviction{{Accusation: evidence.Against(new(header()), evidence.Forked), Seen: now/1e9 + seen}}}
 	}
+	forkUnderSix := fork(1)
+	forkUnderSix.Convictions[0].Epoch = cluster.FirstEpoch(raisedToSix.File.Set())
 	undated := func(c claimed) claimed {
 		c.Undated = []string{fork(0).Convictions[0].Name(id)}
 		return c
@@ -116,9 +118,11 @@ func claimCases() []claimed {
 		shows("a conviction that a minority has", claimOf(stated(x, fork(1), 0, 1, 1)), figures{}),
 		under("changed", shows("an old conviction that a later set repeats", claimOf(stated(x, fork(-500), 0, 1, 2), stated(replaced, fork(1), 0, 1)), figures{})),
 		under("changed", undated(shows("an old conviction that only a later set states", claimOf(stated(replaced, fork(1), 0, 1)), figures{}))),
-		under("agreeing", shows("a conviction that its own witnesses date under a later set", claimOf(stated(agreeing, fork(1), 2, 3, 4)), figures{Convictions: 1}, figures{day, first, 0, 1, 0})),
-		under("agreeing", undated(shows("the same, before rules 6", claimOf(stated(reseated, fork(1), 2, 3, 4)), figures{}))),
-		under("agreeing", undated(shows("the same, with too few of its own witnesses", claimOf(stated(agreeing, fork(1), 0, 1, 2, 3)), figures{}))),
+		under("agreeing", shows("a conviction that its own witnesses date under a later set", claimOf(stated(agreeing, forkUnderSix, 2, 3, 4)), figures{Convictions: 1}, figures{day, first, 0, 1, 0})),
+		under("agreeing", undated(shows("the same, of an epoch before rules 6", claimOf(stated(agreeing, fork(1), 2, 3, 4)), figures{}))),
+		under("agreeing", with(shows("the same, with too few of its own witnesses", claimOf(stated(agreeing, forkUnderSix, 0, 1, 2, 3)), figures{}), func(c *claimed) {
+			c.Undated = []string{forkUnderSix.Convictions[0].Name(id)}
+		})),
 		shows("a conviction that a majority has seen within a minute", claimOf(stated(x, fork(1), 0, 1), stated(x, fork(61), 2)), figures{Convictions: 1}, figures{day, first, 0, 1, 0}),
 		undated(shows("a conviction that no majority has seen together", claimOf(stated(x, fork(1), 0, 1), stated(x, fork(62), 2)), figures{})),
 		shows("an undated conviction from before the period", claimOf(stated(x, fork(-500), 0, 1), stated(x, fork(-200), 2), stated(x, fork(1), 3)), figures{}),

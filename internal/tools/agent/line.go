@@ -19,15 +19,37 @@ var errLineFull = fmt.Errorf("%w: %d MiB of this caller's requests wait for room
 
 // line has a table's requests that have yet to be admitted, in the order of their arrival. It is under the table's mutex.
 type line struct {
-	waiting []*call // those that have been given up stay until they are first
-	bytes   int     // that they take
-	reason  error   // for which the first waits
-	listed  bool    // among the agent's lines
+	waiting []*call        // those that have been given up stay until they are first
+	bytes   int            // that they take
+	reason  error          // for which the first waits
+	named   map[string]int // how many of them name each record or id
+	listed  bool           // among the agent's lines
 }
 
 // mayWait reports whether a request joins the line in place of this refusal.
 func (c *call) mayWait(refusal error) bool {
 	return errors.Is(refusal, errUnconfirmed) || errors.Is(refusal, errFull) && c.HasNonce() && !c.Has(stream.NoWait)
+}
+
+// mayPass reports whether a new request may be admitted ahead of the line. It may be a holder's, whose locks the line waits for.
+// Those that name the same record keep their order, as do a batch's jobs.
+func (c *call) mayPass() bool {
+	l := &c.table.line
+	if len(l.waiting) == 0 || c.Has(stream.NoWait) {
+		return true
+	}
+	for name := range c.eachName {
+		if l.named[name] > 0 {
+			return false
+		}
+	}
+	return c.Turn.Line == 0 && c.Kind != stream.Other
+}
+
+func (c *call) eachName(yield func(string) bool) {
+	_ = !slices.ContainsFunc(c.Locks, func(l stream.Lock) bool { return !yield(l.Name) }) &&
+		!slices.ContainsFunc(c.Changes, func(ch stream.Change) bool { return !yield(ch.Name) }) &&
+		!slices.ContainsFunc(c.IDs, func(id stream.ID) bool { return !yield(id.Name) })
 }
 
 func (c *call) joinLine() {
@@ -43,6 +65,12 @@ func (c *call) joinLine() {
 	c.state, t.calls[c.Number] = inLine, c
 	t.line.waiting, t.line.bytes = append(t.line.waiting, c), t.line.bytes+c.Bytes()
 	t.caller.charge(c.Bytes())
+	if t.line.named == nil {
+		t.line.named = map[string]int{}
+	}
+	for name := range c.eachName {
+		t.line.named[name]++
+	}
 	if t.setDue(c, c.deadline); c.deadline == 0 && c.Has(stream.OneTry) && t.guest != nil {
 		t.setDue(c, clock()+t.guest.standing.patience)
 	}
@@ -58,6 +86,11 @@ func (c *call) leaveLine() {
 	c.state, c.due = fresh, 0
 	t.line.bytes -= c.Bytes()
 	t.caller.charge(-c.Bytes())
+	for name := range c.eachName {
+		if t.line.named[name]--; t.line.named[name] == 0 {
+			delete(t.line.named, name)
+		}
+	}
 }
 
 // giveUpPlace ends a request that is in the line.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -75,6 +76,21 @@ func testPlacesInTheLine(t *testing.T, c *local.Cluster) {
 		t.Errorf("the records are %v", r)
 	}
 	await(t, "the line's bytes to go", func() bool { return a.metric("stream_bytes") == 0 })
+}
+
+func testAHolderPassesTheLine(t *testing.T, c *local.Cluster) {
+	s, waiting := startServing(t, c, 1000).worker(), []pending{}
+	g := s.hold(with(exclusive("report"), stream.Options{HoldMs: 60_000}))
+	for range 30 { // of which the share has room for ten
+		waiting = append(waiting, s.begin(checked(apply(put("report", strings.Repeat("x", 4<<10))))))
+	}
+	waiting = append(waiting, s.begin(checked(apply(put("footnote", "1"), put("report", "1")))))
+	s.expect(nil, checked(with(get("rate"), stream.Options{TimeoutMs: 30_000})))
+	s.expect(context.DeadlineExceeded, checked(with(get("footnote"), stream.Options{TimeoutMs: 200})))
+	s.expect(nil, ending(stream.Release, g))
+	for _, answer := range waiting {
+		expectError(t, nil, <-answer)
+	}
 }
 
 func testWideWaitersLeaveRoom(t *testing.T, c *local.Cluster) {

@@ -97,6 +97,7 @@ func TestCallersOnTheNetwork(t *testing.T) {
 		"are not kept out by strangers":  testStrangers,
 		"outlast another's eviction":     testAnEvictedLabel,
 		"wait beyond their shares":       testWritesBeyondAShareWait,
+		"can read past their line":       testAHolderPassesTheLine,
 		"can leave the line":             testPlacesInTheLine,
 		"find room beside wide waiters":  testWideWaitersLeaveRoom,
 		"close without doubt":            testCloseCancelsNoWrite,

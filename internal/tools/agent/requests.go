@@ -61,7 +61,7 @@ func (c *call) beginRequest() {
 	c.writes = len(c.Changes)+len(c.IDs) > 0 || c.other.isBatch() || slices.ContainsFunc(c.Locks, func(l stream.Lock) bool { return l.Mode == lock.Exclusive })
 	if err := c.check(); err != nil {
 		c.answer(nil, err)
-	} else if len(c.table.line.waiting) > 0 && !c.Has(stream.NoWait) {
+	} else if !c.mayPass() {
 		c.joinLine()
 	} else if err = c.enter(); c.mayWait(err) {
 		c.table.line.reason = err

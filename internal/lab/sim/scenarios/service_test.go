@@ -283,6 +283,23 @@ func TestAConvictionThatSpreadsSlowlyIsCounted(t *testing.T) {
 	expectDated(t, w, service.Collection{}, proof, when)
 }
 
+func TestOneWrongClockMovesNoConviction(t *testing.T) {
+	for _, wrong := range []time.Duration{1000 * time.Hour, 70 * time.Second, -1000 * time.Hour} {
+		t.Run(wrong.String(), func(t *testing.T) {
+			w, c := serving(t, sim.Config{Witnesses: 3})
+			proof := forkOfLeader(t, w)
+			w.Witnesses[1].StepWall(wrong)
+			w.Witnesses[2].Kill()
+			when := unixNow(w)
+			c.Send(0, w.Witnesses[0], &wire.Evidence{Piece: proof.Piece})
+			w.Run(3 * time.Second)
+			w.Witnesses[2].Start()
+			w.Run(10 * time.Second)
+			expectDated(t, w, service.Collection{}, proof, when)
+		})
+	}
+}
+
 // A client hands the evidence in again at each start, before a peer can.
 func TestRefillsMoveNoConviction(t *testing.T) {
 	lengthy.Test(t)
