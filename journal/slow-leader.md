@@ -105,3 +105,7 @@ With naps alone, all the end-to-end tests ran under the race detector on four cr
 - **A second slow host within the rest** is borne until the rest ends, which is a minute at first.
 - **The standby's distance from the clients is not known.** We take its distance from the witnesses for it. Nothing undoes a trial that has made rounds worse.
 - **A host that is slow in another way,** such as a processor at half of its clock rate, or a quota that the leader's own load uses up, may not show. Nor does a leader that is slow on purpose and says that its host is sound.
+
+## In the simulator
+
+300 random runs passed. In 150 more every leader said that it was slow, and the rest was cut to a second. No check of safety failed there, and four runs failed only because epochs never stopped changing.
