@@ -93,3 +93,17 @@ On a machine whose host took over ten cores, the witness began to fetch after 3.
 Four times the room for batches that wait for the disk changed nothing.
 
 Our script's first figure, 3.6 s, was wrong: a node's count of batches starts from the first time that it is read.
+
+## What stands in the way
+
+**No aim is shown to be met.** The finished build has not been timed on a quiet machine, so the table of where the time goes was not made again. These figures are the trial's, whose rule was the same but always in force.
+
+| | before | with the rule | aim |
+|---|---|---|---|
+| `standing-queues` flat out, thousands | 123, 133 | 137, 145 | 175 |
+| the round with 200 queues, ms | 7.6, 7.2 | 7.1, 6.5 | 6 |
+
+That machine was a tenth slower than the one that had carried 145,000. So the rule gains a tenth, where a fifth was needed. In the trace, 4.5 ms passed between a cut and its deliveries, and a hand-off must fit into 4.2 with its frame.
+What is left is the round of any call: its hops, its sync and its checks.
+
+Catching up is now bound by one thread's replay. The backlog is 4.5 million grants, so 4 s need 0.9 µs for each, where the recorded burst takes 1.2 to 1.4 on our machine. The [known issue](bugs/missed-burst-stops-shard.md) stays.
