@@ -88,6 +88,8 @@ func (a *Archive) Runs(shard uint16, f func(*ledger.Ledger, follow.Source) error
 			source.close()
 		} else if errors.Is(err, fs.ErrNotExist) && source.overtaken() {
 			err = nil
+		} else {
+			err = unreadable{err}
 		}
 		if err != nil {
 			return err
@@ -165,6 +167,13 @@ func (a *Archive) NextState(shard uint16, from uint64) (*ledger.Ledger, follow.S
 	return nil, nil, failures
 }
 
+// ErrUnreadable matches the error of a replay that has met a damaged or missing file. One from a later state may still succeed.
+var ErrUnreadable = errors.New("a file of the archive cannot be read")
+
+type unreadable struct{ error }
+
+func (u unreadable) Unwrap() []error { return []error{u.error, ErrUnreadable} }
+
 // reader is the follow.Source for the batches after at, up to last.
 type reader struct {
 	*Archive
@@ -215,7 +224,7 @@ func (r *reader) Next(ctx context.Context) (*follow.Stretch, error) {
 			return s, nil
 		}
 		if err != nil {
-			return nil, fmt.Errorf("%s: %w", r.path(r.shard, logName(r.first)), err)
+			return nil, unreadable{fmt.Errorf("%s: %w", r.path(r.shard, logName(r.first)), err)}
 		}
 	}
 	return nil, context.Cause(ctx)

@@ -38,6 +38,8 @@ type Found struct {
 	Ticketless []Ticketless
 	// Undated has a time by which witnesses saw each batch whose time the exhibit withholds.
 	Undated []Undated
+
+	unread error // why the first of the Gaps that the archive lists could not be replayed
 }
 
 // Undated is a batch that too few witnesses date, and nothing else without showing values.
@@ -67,7 +69,7 @@ func Job(ctx context.Context, file *cluster.File, member *cluster.Member, kept *
 	case err != nil:
 		return nil, err
 	case len(f.Parts)+len(f.Ticketless) == 0:
-		return nil, f.absent(id, file.ShardOf(f.Job))
+		return nil, errors.Join(f.absent(id, file.ShardOf(f.Job)), f.unread)
 	case !slices.ContainsFunc(f.Memos, isCallOff):
 		return f, nil
 	}
@@ -76,6 +78,9 @@ func Job(ctx context.Context, file *cluster.File, member *cluster.Member, kept *
 		return nil, err
 	}
 	f.MayHaveRun = slices.ContainsFunc(mark.Memos, func(memo []byte) bool { return !isCallOff(memo) })
+	if !f.MayHaveRun && mark.unread != nil {
+		return nil, mark.unread
+	}
 	return f, nil
 }
 
@@ -106,8 +111,10 @@ func findJob(ctx context.Context, file *cluster.File, member *cluster.Member, ke
 	}
 	f := &finder{file: file, open: map[ref]int{}, owed: map[wire.SessionID]uint64{}, uncovered: map[wire.SessionID][]wire.Excerpt{}}
 	f.Cluster, f.Job = file.ID, name
-	for _, place := range places {
+	for len(places) > 0 {
+		place, before := places[0], f.seen
 		if place.Last <= f.seen {
+			places = places[1:]
 			continue
 		}
 		scope := follow.Scope{File: file, Member: member}
@@ -115,6 +122,14 @@ func findJob(ctx context.Context, file *cluster.File, member *cluster.Member, ke
 			scope.Archive = kept.After(max(place.First-1, f.seen))
 		}
 		walked, err := scope.Steps(ctx, shard, func(step *follow.Step) error { return f.step(step, place.Last) })
+		switch {
+		case !errors.Is(err, archive.ErrUnreadable):
+			places = places[1:]
+		case f.seen > before:
+			err = f.passOver(kept, shard, f.seen+1, err)
+		default:
+			err = f.passOver(kept, shard, max(place.First, f.seen+1), err)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -139,8 +154,21 @@ func findJob(ctx context.Context, file *cluster.File, member *cluster.Member, ke
 			f.ArchiveEnds = max(f.ArchiveEnds, run.Last)
 		}
 	}
-	f.Gaps = gaps(searched)
+	f.Gaps = append(f.Gaps, gaps(searched)...)
+	slices.SortFunc(f.Gaps, func(a, b Gap) int { return cmp.Compare(a.First, b.First) })
 	return &f.Found, nil
+}
+
+// passOver notes a gap from a batch that cannot be replayed up to the next saved state, where the search can go on.
+// It returns the cause if the archive has no such batch.
+func (f *finder) passOver(kept *archive.Archive, shard uint16, batch uint64, cause error) error {
+	spans, err := kept.Spans(shard)
+	i := slices.IndexFunc(spans, func(s archive.Span) bool { return s.Last >= batch })
+	if i < 0 {
+		return cmp.Or(err, cause)
+	}
+	f.Gaps, f.seen, f.unread = append(f.Gaps, Gap{batch, spans[i].Last}), spans[i].Last, cmp.Or(f.unread, cause)
+	return nil
 }
 
 // absent says where a job that was not found may still be.

@@ -2,7 +2,9 @@ package book
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/lockledger/lockledger/internal/protocol/books"
@@ -20,6 +22,9 @@ func (r *Reader) Jobs(ctx context.Context, id string, proved bool) ([]books.Job,
 	r.only = ""
 	w := &uses{course: r.course(books.Question{Name: name})}
 	err := w.find(ctx)
+	if err == nil && len(w.found) == 0 {
+		err = w.unread
+	}
 	if err == nil {
 		err = w.end(ctx)
 	}
@@ -39,8 +44,9 @@ func (r *Reader) Jobs(ctx context.Context, id string, proved bool) ([]books.Job,
 // uses gathers an id's commits.
 type uses struct {
 	course
-	found []*commit
-	held  bool // the id is locked after the last replay, and its job may end in log that has no request for it
+	found  []*commit
+	held   bool  // the id is locked after the last replay, and its job may end in log that has no request for it
+	unread error // why the first piece that could not be replayed is a gap
 }
 
 // find reads all of the book. Of other log it replays the pieces in which the archive's tables have a request for the id,
@@ -62,7 +68,12 @@ func (w *uses) find(ctx context.Context) error {
 		for p.booked != nil && i+1 < len(pieces) && pieces[i+1].booked != nil {
 			i++
 		}
-		err = w.read(ctx, pieces[first:i+1])
+		if err = w.read(ctx, pieces[first:i+1]); errors.Is(err, archive.ErrUnreadable) && !p.live() {
+			w.unread, err = cmp.Or(w.unread, err), nil
+			if i == len(pieces)-1 { // or else the next piece shows the gap
+				w.enter(p.Last+1, books.When{})
+			}
+		}
 	}
 	return err
 }

@@ -75,3 +75,32 @@ func TestADamagedFileOfLogStopsNoLaterBooking(t *testing.T) {
 		t.Errorf("the book ends with %+v, its lag is %v, and its keeper says %v", lines, lags(t, k), failure)
 	}
 }
+
+func TestLogThatCannotBeReplayedIsAGapInTheSearchForAJob(t *testing.T) {
+	t.Parallel()
+	b := newBank(t)
+	var ids []string
+	for n := range 3 * shape.PerSpan {
+		ids = append(ids, b.name("\x00"+strings.Repeat("x", n), 0)[1:])
+		b.decide(ids[n], b.name("acct/", 0))
+	}
+	for _, early := range []bool{true, false} {
+		a := b.archive()
+		logs, err := filepath.Glob(filepath.Join(a.Dir(), "shard-0", "log-*"))
+		check(t, err)
+		lost, id := logs[1], ids[len(ids)-1]
+		if !early {
+			lost, id = logs[len(logs)-1], ids[0]
+		}
+		check(t, os.Truncate(lost, 40))
+		check(t, os.Remove(filepath.Join(filepath.Dir(lost), strings.Replace(filepath.Base(lost), "log-", "jobs-", 1))))
+		jobs, reach, err := (&Reader{Archive: a}).Jobs(t.Context(), id, true)
+		check(t, err)
+		if _, whole := reach.CoversJobs(jobs); len(jobs) != 1 || len(reach.Gaps) != 1 || whole != early {
+			t.Errorf("with the damage before it (%v), there are %d jobs and the gaps %v, and the answer is whole: %v", early, len(jobs), reach.Gaps, whole)
+		}
+		if _, _, err := (&Reader{Archive: a}).Jobs(t.Context(), b.name("\x00never", 0)[1:], false); err == nil || !strings.Contains(err.Error(), lost) {
+			t.Errorf("an id that may be in the damaged file gives %v", err)
+		}
+	}
+}
