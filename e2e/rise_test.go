@@ -30,7 +30,8 @@ func TestTheRulesRiseOnlyOnceEveryKeyIsSeenAndEveryAgentNamed(t *testing.T) {
 	}
 	r.run("revoke --owner @owner --out @gone.json --key " + keys["gone"])
 	agent := strings.Split(r.newNode("spare", 9001), ",")[1]
-	r.start("agent --profile @relay --listen 127.0.0.1:0 --serve "+agent, "relay/log")
+	serve := "agent --profile @relay --listen 127.0.0.1:0 --serve " + agent
+	relay := r.start(serve, "relay/log")
 	call := func(profile string, way lockledger.Option) {
 		c := open(ctx, t, r.path(profile), way)
 		wantValue(ctx, t, c, "a", "1")
@@ -54,6 +55,10 @@ func TestTheRulesRiseOnlyOnceEveryKeyIsSeenAndEveryAgentNamed(t *testing.T) {
 	unseen, unnamed := keys["idle"][:16]+" has not been seen", keys["relay"]+" must be enrolled again"
 	awaitUnready(unseen, unnamed)
 	r.refuses(submit, unseen)
+	must(t, relay.Process.Kill())
+	awaitUnready(unseen, "and then be started")
+	r.refuses(submit, unnamed)
+	r.start(serve, "relay/log")
 
 	r.run("enrol --owner @owner --role worker --name agent-1 --out @relay --key " + keys["relay"])
 	awaitUnready(unseen)

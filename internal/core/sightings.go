@@ -27,6 +27,8 @@ const maxSightings = 1 << 16
 type Lot struct {
 	Rules uint16          `json:"rules"`
 	Keys  []sig.PublicKey `json:"keys"`
+	// UnnamedAgents, in an answer, are the keys of the question that an agent without an agent's name has last reported with.
+	UnnamedAgents []sig.PublicKey `json:"unnamed_agents,omitempty"`
 }
 
 // Sightings has the keys that are known to have had this program's rules since it started. The zero value is empty, and any goroutine may use it.
@@ -62,7 +64,7 @@ func (s *Sightings) Note(rules uint16, keys ...sig.PublicKey) {
 func (s *Sightings) Unsighted(l Lot) Lot {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return Lot{l.Rules, slices.DeleteFunc(slices.Clone(l.Keys), func(key sig.PublicKey) bool { return s.rules[key] >= l.Rules })}
+	return Lot{Rules: l.Rules, Keys: slices.DeleteFunc(slices.Clone(l.Keys), func(key sig.PublicKey) bool { return s.rules[key] >= l.Rules })}
 }
 
 // NextLot goes through the keys over and over, so that a witness which restarts hears of each again.
@@ -74,5 +76,5 @@ func (s *Sightings) NextLot() Lot {
 	}
 	from := s.next
 	s.next = min(from+MaxLot, len(s.order))
-	return Lot{cluster.KnownRules, slices.Clone(s.order[from:s.next])}
+	return Lot{Rules: cluster.KnownRules, Keys: slices.Clone(s.order[from:s.next])}
 }

@@ -58,11 +58,13 @@ type Core struct {
 	crossing    crossing
 	screenBy    atomic.Pointer[cluster.File] // the replica's file, for other goroutines
 
-	roster   *core.Roster
-	met      []*cluster.File // whose nodes the roster has besides
-	peers    map[sig.PublicKey]*peer
-	clients  map[core.Peer]wire.Hello
-	callers  map[core.Peer][]core.Linked // that each gateway or agent has told of
+	roster  *core.Roster
+	met     []*cluster.File // whose nodes the roster has besides
+	peers   map[sig.PublicKey]*peer
+	clients map[core.Peer]wire.Hello
+	callers map[core.Peer][]core.Linked // that each gateway or agent has told of
+	// unnamed has the keys whose last such report was that of an agent without an agent's name. It outlasts their links.
+	unnamed  []sig.PublicKey
 	unheeded map[core.Peer]time.Duration // until when, for a false hand-over
 	pupils   []pupil
 	gossipAt time.Duration

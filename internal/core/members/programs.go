@@ -3,7 +3,9 @@ package members
 import (
 	"encoding/json"
 	"errors"
+	"slices"
 
+	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -31,6 +33,10 @@ func (c *Core) noteCallers(from core.Peer, report []byte) error {
 		l.Program, l.Behind, l.Links = cluster.ProgramOf(l.Release, l.Rules), from.Key, max(l.Links, 1)
 	}
 	c.callers[from] = callers
+	c.unnamed = slices.DeleteFunc(c.unnamed, func(key sig.PublicKey) bool { return key == from.Key })
+	if len(c.unnamed) < maxRelayers && slices.ContainsFunc(callers, func(l core.Linked) bool { return l.UnnamedAgent }) {
+		c.unnamed = append(c.unnamed, from.Key)
+	}
 	return nil
 }
 
@@ -47,7 +53,7 @@ func (c *Core) programs(asker core.Peer) []core.Linked {
 	return all.Oldest(core.MaxPrograms)
 }
 
-// sight answers a query that has a lot of keys with those that have not been seen.
+// sight answers a query that has a lot of keys with those that have not been seen, and those of unnamed agents.
 func (c *Core) sight(q *wire.Query) (lot core.Lot, _ error) {
 	if len(q.Argument) > core.MaxLot<<7 || json.Unmarshal(q.Argument, &lot) != nil || len(lot.Keys) > core.MaxLot {
 		return lot, errors.New("that is no lot of keys")
@@ -59,5 +65,7 @@ func (c *Core) sight(q *wire.Query) (lot core.Lot, _ error) {
 	if q.Topic == core.SightedTopic {
 		host.Sightings().Note(lot.Rules, lot.Keys...)
 	}
-	return host.Sightings().Unsighted(lot), nil
+	left := host.Sightings().Unsighted(lot)
+	left.UnnamedAgents = slices.DeleteFunc(lot.Keys, func(key sig.PublicKey) bool { return !slices.Contains(c.unnamed, key) })
+	return left, nil
 }

@@ -59,6 +59,7 @@ func (a *Agent) serveNetwork(accepting, until context.Context, l net.Listener, p
 	n.standing.keys, n.standing.lines, n.standing.patience = &n.keys, &a.lines, blindAfter
 	n.standing.heard.Store(int64(clock()))
 	a.health.standing.Store(&n.standing)
+	n.keys.seen.Note(cluster.KnownRules, member.Credential.Key) // so that it always reports, and the witnesses learn when it has got its name
 	var running sync.WaitGroup
 	defer running.Wait()
 	running.Go(func() { n.keys.review(until) })

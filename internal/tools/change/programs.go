@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
@@ -52,7 +53,7 @@ func (m *Members) NotReady(rules uint16, f *cluster.File) (lines []string) {
 		if c.Rules >= rules {
 			continue
 		} else if c.UnnamedAgent {
-			lines = append(lines, fmt.Sprintf("the agent with the key %v must be enrolled again with the --name %s", c.Behind, cluster.AgentsName))
+			lines = append(lines, lacksName(c.Behind))
 			continue
 		}
 		line := fmt.Sprintf("the %s with the key %.16s runs %s (links: %d, one from %v)", c.Role, c.Key, c.Release, c.Links, c.Host)
@@ -62,9 +63,17 @@ func (m *Members) NotReady(rules uint16, f *cluster.File) (lines []string) {
 		lines = append(lines, line)
 	}
 	for _, e := range m.Unseen {
-		if !slices.ContainsFunc(m.Clients, func(c core.Linked) bool { return c.Key == e.Key && c.Rules < rules }) {
+		switch {
+		case slices.ContainsFunc(m.Clients, func(c core.Linked) bool { return c.Key == e.Key && c.Rules < rules }):
+		case e.UnnamedAgent:
+			lines = append(lines, lacksName(e.Key)+", and then be started")
+		default:
 			lines = append(lines, fmt.Sprintf("the key %.16s has not been seen on the new release (%s)", e.Key, e.Who))
 		}
 	}
 	return lines
+}
+
+func lacksName(agent sig.PublicKey) string {
+	return fmt.Sprintf("the agent with the key %v must be enrolled again with the --name %s", agent, cluster.AgentsName)
 }

@@ -24,6 +24,8 @@ const RollName = "clients.txt"
 type Enrolled struct {
 	Key sig.PublicKey `json:"key"`
 	Who string        `json:"who"`
+	// UnnamedAgent is set by FindUnseen for a key that has been seen, but last as that of an agent without an agent's name.
+	UnnamedAgent bool `json:"unnamed_agent,omitempty"`
 }
 
 // SaveRoll writes such a list.
@@ -51,9 +53,11 @@ func LoadRoll(path string) (roll []Enrolled, _ error) {
 }
 
 // FindUnseen sets Unseen to the keys of a roll that no witness has seen, or heard of, with a program that knows some rules.
+// It adds those of unnamed agents, which may be stopped just now.
 func (m *Members) FindUnseen(ctx context.Context, member *cluster.Member, rules uint16, roll []Enrolled) {
 	for some := range slices.Chunk(roll, core.MaxLot) {
 		lot, left := core.Lot{Rules: rules}, slices.Clone(some)
+		var unnamed []sig.PublicKey
 		for _, e := range some {
 			lot.Keys = append(lot.Keys, e.Key)
 		}
@@ -61,8 +65,14 @@ func (m *Members) FindUnseen(ctx context.Context, member *cluster.Member, rules 
 		for _, a := range askAll(ctx, member.Newest(), len(m.file.Shards), wire.Query{Topic: core.UnsightedTopic, Argument: question}, cluster.Witness) {
 			if a.err == nil {
 				left = slices.DeleteFunc(left, func(e Enrolled) bool { return !slices.Contains(a.unseen.Keys, e.Key) })
+				unnamed = append(unnamed, a.unseen.UnnamedAgents...)
 			}
 		}
 		m.Unseen = append(m.Unseen, left...)
+		for _, e := range some {
+			if e.UnnamedAgent = wire.NamedAgents.In(rules) && slices.Contains(unnamed, e.Key); e.UnnamedAgent {
+				m.Unseen = append(m.Unseen, e)
+			}
+		}
 	}
 }
