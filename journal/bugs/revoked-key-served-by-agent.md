@@ -16,4 +16,4 @@ A count of revocations would make that one question. But the witnesses of 0.6.0 
 
 **What went wrong.** Calls of an agent whose own key was revoked now waited, and so never met the refusal by which it learnt of that. It now probes once the witnesses fall silent. And `enrol` at first waited for every certificate with prefixes, a key's first too.
 
-**What is left.** A grant from before the order could still be committed at an agent that was cut off, which [has since been fixed](revoked-key-commits-at-a-cut-off-agent.md). A write that already waits in a queue is withdrawn when the agent learns of the order. If the agent hangs just then, that write can run until its session's lease ends. An agent of 0.6.0 keeps no lease. An expiry and a retirement still take up to a quarter of a second.
+**What is left.** A grant from before the order could still be committed at an agent that was cut off, which [has since been fixed](revoked-key-commits-at-a-cut-off-agent.md). A write that already waits in a queue is withdrawn when the agent learns of the order. If the agent hangs just then, that write [can run](revoked-keys-queued-write-runs-at-a-hung-agent.md) until its session's lease ends. An agent of 0.6.0 keeps no lease. An expiry and a retirement still take up to a quarter of a second.

@@ -99,7 +99,7 @@ func (c *call) tried(err error, now moment) {
 	if c.finish = nil; err != nil && c.insists() && patient.Passing(err) {
 		c.repeated = true
 		c.detach()
-	} else if err != nil && c.deniesSession(err) { // to find out why takes a goroutine
+	} else if err != nil && c.deniesSession(err) || c.mustWithhold(now) { // to find out why, or to wait, takes a goroutine
 		c.finish = func(context.Context) error { return err }
 		c.detach()
 	} else {
@@ -144,7 +144,7 @@ func (c *call) run(ctx context.Context) error {
 		defer cancel()
 	}
 	if c.request != nil {
-		return c.runRequest(ctx)
+		return c.onceConfirmed(ctx, c.runRequest(ctx))
 	}
 	return c.runEnding(ctx)
 }

@@ -45,6 +45,7 @@ type key struct {
 	asked   []askedIn // for each shard
 	isKnown bool
 	denial  error
+	news    chan struct{} // see newsOf
 	links   map[*link]struct{}
 	idle    time.Time
 }
@@ -133,6 +134,16 @@ func (ks *keys) denied(k *key) error {
 	return k.denial
 }
 
+// newsOf returns a channel that is closed when a witness next answers for a key.
+func (ks *keys) newsOf(k *key) <-chan struct{} {
+	ks.mu.Lock()
+	defer ks.mu.Unlock()
+	if k.news == nil {
+		k.news = make(chan struct{})
+	}
+	return k.news
+}
+
 // after returns the next keys to ask about, and a channel that is closed when another comes.
 func (ks *keys) after(place int) (lot []*key, all int, arrived <-chan struct{}) {
 	ks.mu.Lock()
@@ -158,6 +169,10 @@ func (ks *keys) heard(from witness, asked time.Duration, lot []*key, found []acc
 		if at != 0 && !k.isKnown {
 			k.isKnown = true
 			close(k.known)
+		}
+		if k.news != nil {
+			close(k.news)
+			k.news = nil
 		}
 	}
 }

@@ -189,3 +189,44 @@ func TestMarksThatWaitForTheWitnessesWordOutlastTheirLease(t *testing.T) {
 		calls.expect(lockledger.ErrAlreadyCommitted, job(id, records))
 	}
 }
+
+// The agent wakes with the log's answers in its socket, before it can ask about the keys.
+func TestARevokedKeysQueuedRequestsGetNoValuesFromAnAgentThatHung(t *testing.T) {
+	lengthy.Test(t)
+	t.Parallel()
+	long := stream.Options{HoldMs: 60_000, LeaseMs: 60_000}
+	requests := map[string]*stream.Call{"read": get("read"), "granted": with(exclusive("granted"), long), "also": with(exclusive("also"), long)}
+	a := startApart(t)
+	direct := must(lockledger.Open(t.Context(), a.cluster.Profile(), lockledger.WithAgents(), lockledger.WithLease(time.Minute)))
+	defer direct.Close()
+	names, locks := append(slices.Collect(maps.Keys(requests)), "honest"), []lockledger.Lock{}
+	for _, name := range names {
+		locks = append(locks, lockledger.Exclusive(name))
+	}
+	held := must(direct.Acquire(t.Context(), locks...))
+	thief, honest, order := a.enrol(cluster.Worker, nil, nil), a.worker(), filepath.Join(t.TempDir(), "order.json")
+	honest.hold(with(exclusive("opens the session"), long))
+	calls, waiter := a.dial(thief), honest.begin(with(exclusive("honest"), long))
+	answers := map[string]pending{}
+	for name, request := range requests {
+		answers[name] = calls.begin(request)
+	}
+	for _, probe := range a.cluster.File.Probes() { // behind the requests, which are then in the log
+		calls.expect(nil, get(probe))
+	}
+	a.command("revoke", "--owner", a.ownerDir(), "--key", thief.Credential.Key.String(), "--out", order)
+	a.cluster.Agents[0].Pause()
+	a.command("revoke", "--profile", a.cluster.ProfileOf(cluster.Operator), order)
+	for _, name := range names {
+		held.Set(name, []byte("new"))
+	}
+	expectError(t, nil, held.Commit(t.Context()))
+	must(direct.Peek(t.Context(), names[0]))
+	a.cluster.Agents[0].Resume()
+	expectError(t, nil, <-waiter)
+	for name, answer := range answers {
+		if <-answer == nil {
+			t.Errorf("the revoked key has got the value of %q", name)
+		}
+	}
+}
