@@ -1,6 +1,51 @@
-# What a worker's stacks cost behind agents
+# Workers behind agents: stacks, garbage and wakes
 
-**Problem.** An ordinary program with 500 clients behind two agents had a p99 of 139 to 171 ms at 60,000 grants a second, on a machine with cores to spare.
+**Problem.** An ordinary program with 500 clients behind two agents had a p99 of 139 to 171 ms at 60,000 grants a second, where 40 was wanted, on a machine with cores to spare. Nobody had traced it.
+25,000 workers with a link each had 162 to 258 where 80 was wanted. [The last look at those](where-a-workers-time-goes.md) had found a flat profile and a full machine. Times are in ms unless they say otherwise.
 
-It was the program's collector. Each of its 25,000 goroutines wrote its own TLS and checked its own signatures, and so grew its stack to 8 KiB, or to 32 without AVX-512.
-Each collection halved all those stacks, and each next job grew one again.
+## Where the ordinary program's time went
+
+The program is `UP="--agents 2" scripts/ordinary-program -clients 500 -phases 2s:60000,6s:60000`. It has 25,000 goroutines and `GOGC=400`.
+
+A transfer's **limit** is two rounds and four hops to an agent, about 10. Away from the program's collections a typical one took 14, and the slowest 1% of those 21. **All the rest of the tail is the collector,** in two ways.
+
+1. **A collection stops every job.** Each goroutine that allocates during one must first help with at least 64 KiB of it. In a pool, every job is on another goroutine. So the program allocates 3 MB during a collection, and its jobs wait until that ends.
+2. **Our stacks made each collection long.** Every caller wrote its own TLS and checked its own signatures, on a stack of 8 KiB, or of 32 without AVX-512, where one function had a frame of 14 KiB.
+   Go halves an idle stack of 8 KiB or more at each collection, under one lock, and the next job grows it again. A stack of 4 KiB is left alone, since the few hundred bytes of an idle goroutine and Go's reserve fill over a quarter of it.
+
+These are from profiles on 20 crowded cores with AVX-512 switched off, so only the processor times mean much.
+
+| | before | checks and writes on other goroutines | and callers' frames under 3 KiB |
+|---|---|---|---|
+| a collection's processor time | 1,900 to 4,300 | 1,300 to 3,400 | 440 to 560 |
+| share of the program's time in copying stacks | 13.5% | 7.5% | under 3%, on new goroutines |
+| µs a grant | 122 | 91 | 91 |
+
+The first column ran at 40,000 grants a second, and the others at 60,000.
+
+## What changed
+
+| change | what it gained |
+|---|---|
+| A link's reader checks an answer if no other call waits on that link. Otherwise a few goroutines do, which are package `crew`. A proof of over 16 KiB stays with its caller. | The second column. A lone worker has no wake more than before. |
+| A request is filled in where it lies, and not passed down by value. That took 1.7 KiB off each caller's stack. | The third column. |
+| From its 33rd link on, a process reads them with the agent's poller, and the crew writes them. | One stack and one empty read less for each link. With the two above, a process of 3,125 clients has 285 to 312 MiB for 424 to 453, and a grant takes it 180 to 184 µs for 198 to 222. |
+| Clients of one key in a process check each certificate once. Those of different keys share nothing, so the benchmark's workers gain nothing. | Signatures were 13% of the ordinary program's time with AVX-512. Not timed alone. |
+| The lease's clock, the poller and its alarm make their system calls without telling Go's scheduler. In a process that has been idle, each such call set Go's monitor thread waking every 20 µs. | That thread took 7.8% of a process of 3,125 workers and 6.4% of its agent, and then under 2%. The two profiles had different loads beside them, and a full machine gains less. |
+| Of a read's proof, only the bytes and the records are kept. It is checked again if somebody asks for the proof or commits. | 5,200 bytes of garbage a grant for 6,500, and five collections in 6 s for seven. |
+| A worker drops its TLS certificate and checks once the handshake has ended. | By a heap profile, about 18 of the 117 objects that a collection visits for each client. Not timed. |
+
+RESULTS
+
+## Wrong guesses, and what was not built
+
+- **That 500 links were the cost.** We meant to have the clients of one key share a stream, which would have tied their limits and their choice of agent together. But 16 clients had the same p99 and the same processor time as 500, so it was not built.
+- **Moving the checks off the callers was not enough.** Three frames that passed the request by value kept the stack just over 4 KiB, and the collections nearly as long.
+- **A poller that waits in Go's own lost a wake.** See [the bug](bugs/poller-misses-a-lone-message.md).
+- **Using requests again from a pool** would take the garbage to about 2,600 bytes by arithmetic, since the proof's bytes must outlast the grant. Timers, the link and the grant all point at a request, so one late pointer would give a caller another's answer. It would not reach the target either.
+- **Fewer objects for each client,** by sharing cluster files, would save a ninth of them. Separate workers have no heap of 3,125 clients, so it would help little but the benchmark.
+
+## On separate machines
+
+The question, before borrowing any: with these changes, and those to the pace of frames, do 25,000 workers behind eight agents get a p99 of 100 at 120,000 grants a second, and 300,000 of the burst? If not, are [an agent's packets](where-the-time-goes-on-separate-machines.md#the-answers) still what stops them?
+One machine has too few cores for that load. The smallest cluster has five witnesses, two coordinators, eight agents and eight machines of workers.
