@@ -35,7 +35,43 @@ The first column ran at 40,000 grants a second, and the others at 60,000.
 | Of a read's proof, only the bytes and the records are kept. It is checked again if somebody asks for the proof or commits. | 5,200 bytes of garbage a grant for 6,500, and five collections in 6 s for seven. |
 | A worker drops its TLS certificate and checks once the handshake has ended. | By a heap profile, about 18 of the 117 objects that a collection visits for each client. Not timed. |
 
-RESULTS
+## What it came to
+
+These are all the runs, on a machine with 32 virtual cores and no AVX-512 that ran nothing else. Builds took turns, each on a new cluster.
+**The host took over half a core in all but two,** so by our own rule the latencies compare poorly. Brackets give the cores that it took. Processor times and garbage are firmer.
+
+| the ordinary program | a transfer's p50, p99 | its p99 away from collections | µs and bytes a grant |
+|---|---|---|---|
+| before | three runs of three ended with "the agent is silent" | | |
+| shallow stacks, the poller and shared certificates | **14, 59** [0.1]; 16, 67 [0.9]; 54, 322 [6.0] | 21; 26; 181 | 94 to 102; 6,500 to 6,700 |
+| the same, later | 36, 903 [4.8]; 19, 90 [2.6]; 23, 81 [3.4] | 785; 37; 36 | 93 to 106; 6,500 to 7,100 |
+| in turns with that, keeping less of a read's proof | 25, 95 [4.2]; 22, 77 [3.5]; 19, 70 [1.9] | 46; 47; 35 | 88 to 91; 5,200 |
+| that, with 16 clients | 22, 78 [4.1]; 21, 77 [2.9]; 18, 75 [1.7] | 37; 46; 29 | 84 to 87; 5,200 |
+| 2bf51f21, which also has the new pace of frames and AVX2 | 35, 93 [5.6]; 27, 90 [3.8]; 22, 85 [2.8] | 73; 47; 39 | 96 to 111; 5,200 |
+
+The first row's program was stopped by a release that had heard nothing for three looks. We take that for its own collections keeping its readers from a core, and did not trace it. It has not happened since.
+
+The 25,000 workers ran `agents-25000.json` with `--processes 8`, on a million records for 8 s.
+
+| | a transfer's p50, p99 | p99 of the generator's lateness | µs a grant: workers; agents | collections | a process's MiB |
+|---|---|---|---|---|---|
+| before | 71, 786 [0.4]; 393, 3,146 [6.3]; 75, 492 [1.5] | 219; 315; 145 | 198 to 222; 116 to 121 | 40 to 47 | 424 to 453 |
+| in turns with that, the first five changes | 186, 1,720 [6.9]; 78, 573 [4.3]; 51, 434 [2.4] | 128; 90; 74 | 180 to 184; 112 | 43 to 45 | 285 to 312 |
+| 7ade035d | 128, 1,008 [3.6]; 94, 623 [2.7] | 219; 199 | 201 to 205; 118 | 44 to 46 | 429 to 435 |
+| in turns with that, 2bf51f21 | 57, 479 [2.9]; **35, 170** [1.5] | 75; 34 | 173; 113 to 114 | 37 | 275 to 288 |
+
+One more run of each of the last two passed our limit of 85 s, while the host took 5.5 and 2.2 cores on average.
+In the best run the machine computed on 15.3 cores, and spent 7.9 in the kernel, mostly on packets. 7.2 were idle.
+
+## What stands in the way
+
+**Both targets are missed.**
+
+- **The ordinary program** is stopped for 35 to 45 by each collection, with 16 clients as with 500, and none of that is the copying of stacks any more. It has 25,000 goroutines to scan, in about 850 ms of 32 threads' time.
+  One job in 20 then meets a collection. For under one in 100 it would have to make about 1,000 bytes of garbage a grant, and a proof alone has 1,700, which `Proof` may need after the release.
+  A direct client's grants share one delivery. A program with fewer goroutines or more room for garbage should do better, which we did not time.
+- **The 25,000 workers** still fill the machine: 173 µs in the worker, 113 in the agent and 108 in the servers are 24 cores. A quarter of a worker's time is its signatures, and over a third of an agent's its four system calls a job.
+  And each process stops for its collector every 1.7 s, with 100 objects to visit for each of 3,125 clients. The generator's lateness shows that. The hottest records then queue behind the stopped holders.
 
 ## Wrong guesses, and what was not built
 
