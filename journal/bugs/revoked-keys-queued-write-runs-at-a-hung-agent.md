@@ -10,7 +10,7 @@
 
 **Fix.** Every request's answer now passes one check, once it is at hand: that of a read, a peek, a grant, a write, a list, a watch or a page. If the key is confirmed then, `revoke` has not returned, so the key had the right to all of it. Otherwise the answer waits for the witnesses' word. A grant keeps its locks meanwhile, and its hold begins afterwards. An error that tells nothing of a record, as in an outage, goes at once and without its proof.
 
-**Test.** `TestARevokedKeysQueuedRequestsGetNoValuesFromAnAgentThatHung`, in which an honest waiter also gets its lock.
+**Test.** `TestARevokedKeysQueuedRequestsGetNoValuesFromAnAgentThatHung`, in which an honest waiter also gets its lock. Its first form passed without the fix, since the witnesses' word won the race. It now pauses them while the agent wakes, and failed in two runs of three without the fix.
 
 **Cost.** One reading of the monotonic clock for each answer on the network. An answer that waits takes a goroutine. A write whose deadline passes in that wait ends as unknown.
 

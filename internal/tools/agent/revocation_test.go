@@ -190,7 +190,7 @@ func TestMarksThatWaitForTheWitnessesWordOutlastTheirLease(t *testing.T) {
 	}
 }
 
-// The agent wakes with the log's answers in its socket, before it can ask about the keys.
+// The agent wakes with the log's answers in its socket, and the witnesses are slow to tell it about the keys.
 func TestARevokedKeysQueuedRequestsGetNoValuesFromAnAgentThatHung(t *testing.T) {
 	lengthy.Test(t)
 	t.Parallel()
@@ -221,8 +221,17 @@ func TestARevokedKeysQueuedRequestsGetNoValuesFromAnAgentThatHung(t *testing.T) 
 		held.Set(name, []byte("new"))
 	}
 	expectError(t, nil, held.Commit(t.Context()))
-	must(direct.Peek(t.Context(), names[0]))
+	for _, name := range names {
+		must(direct.Peek(t.Context(), name))
+	}
+	for _, w := range a.cluster.Witnesses {
+		w.Pause()
+	}
 	a.cluster.Agents[0].Resume()
+	time.Sleep(time.Second) // for an agent that would not wait for the witnesses' word
+	for _, w := range a.cluster.Witnesses {
+		w.Resume()
+	}
 	expectError(t, nil, <-waiter)
 	for name, answer := range answers {
 		if <-answer == nil {

@@ -83,12 +83,13 @@ func (a *Archive) Runs(shard uint16, f func(*ledger.Ledger, follow.Source) error
 		}
 		source := &reader{Archive: a, shard: shard, at: r.Base, last: r.Last, yields: true}
 		l, err := a.base(shard, r.Base)
-		if err == nil {
+		switch {
+		case err == nil:
 			err = f(l, source)
 			source.close()
-		} else if errors.Is(err, fs.ErrNotExist) && source.overtaken() {
+		case errors.Is(err, fs.ErrNotExist) && source.overtaken():
 			err = nil
-		} else {
+		default:
 			err = unreadable{err}
 		}
 		if err != nil {
