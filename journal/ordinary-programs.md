@@ -119,6 +119,12 @@ It would also explain why a goroutine for each job can collapse. Twice the host 
 
 By the sizes of its frames, a call passes 2 KB by about 350 bytes in this program, whose own take 460. Flattening the library's calls would help only programs that are as shallow, so we did not.
 
+## The main job
+
+We tried no lever for its typical transfer, whose aim is 6.6 ms, and **have not timed it at full size** since these changes. The new memory was timed on the whole cluster only while the host took 1 to 6 cores, which compares nothing.
+A small form of the main job, with 300,000 records at 60,000 grants a second, ran on 20 cores of a shared machine. It took turns with 7ade035d, and includes the changes for crowds, queues and slow leaders.
+The median was 11.7, 11.4 and 10.2 before, and 13.1, 9.9 and 12.5 after. A grant took 190 to 232 µs of processor time before, and 198 to 231 after. That would hide a loss of a tenth.
+
 ## Wrong guesses
 
 - That the archive's writes came in bursts. It flushes each MiB.
