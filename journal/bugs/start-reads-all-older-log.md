@@ -9,10 +9,10 @@ A start replays the log as if the indexed segments had been dropped, which it al
 
 - **A refill** empties the log while indexes remain. Upkeep drops segments without batches before it saves any index, so the record that emptied the log is always among those that a start reads.
 - **An index is never synced.** It has a checksum and its segment's salt. Without it, a start reads on from that segment, as it does the first time after 0.6.0. That release ignores the files, so going back still works.
-- **Damage** to an indexed segment is found by the read that meets it, which stops the node as it always has. That read deletes the index, so the next start repairs the segment or sets the store aside. Otherwise every such read would stop the node again.
+- **Damage** to an indexed segment is found by the read that meets it. At first that stopped the node and had the store set aside, which [could end a shard](hidden-damage-loses-a-shard.md). Now it costs only that log.
 
-**Tests.** `TestAStartReadsOnlyTheLogThatItNeeds` counts the bytes of the start and of the first far read. `TestALostOrGarbledIndexCostsOnlyTime`, `TestDamageThatAReadFindsInOlderLogIsSeenByTheNextStart` and `TestNoIndexBringsBackLogFromBeforeARefill` have the three points above.
-The model test is unchanged, and compares the bounds at once after each start. `TestFlippedBit` now lets a read report a flip that the start has not, and then demands the old verdict of the next start.
+**Tests.** `TestAStartReadsOnlyTheLogThatItNeeds` counts the bytes of the start and of the first far read. `TestALostOrGarbledIndexCostsOnlyTime`, `TestDamageToOlderLogCostsOnlyThatLog` and `TestNoIndexBringsBackLogFromBeforeARefill` have the three points above.
+The model test is unchanged, and compares the bounds at once after each start. `TestFlippedBit` now lets a read report a flip that the start has not.
 
 **Cost.** Up to 64 small files for each shard. Damage to older log is noticed later, or never if nobody reads it.
 

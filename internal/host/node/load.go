@@ -82,6 +82,9 @@ func (n *node) load(s *shard, load loader) error {
 
 func (n *node) open(s *shard, load loader, vouched bool) error {
 	options := store.Options{Neighbours: &n.stores, StartBytes: n.startBytes()}
+	options.LostOlder = func(cause error) {
+		n.log.Warn("giving up damaged log from before the checkpoint, which this node does not need", "shard", s.number, "err", cause)
+	}
 	if me := n.member.Credential; me.Role == cluster.Witness {
 		options.Identity = fmt.Sprintf("%v/%v/%d", n.member.File.ID, me.Key, s.number)
 		options.Machine, options.Vouched, options.Rebooted = machine(), vouched, n.options.Rebooted

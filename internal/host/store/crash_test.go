@@ -102,11 +102,10 @@ func TestFlippedBit(t *testing.T) {
 			w.disk.Flip(f.Name, bit)
 			err := w.open()
 			if err == nil {
-				// A start leaves the log from before the checkpoint to its readers. The node stops if one finds damage, and starts again.
+				// A start leaves the log from before the checkpoint to its readers, and one that finds damage gives that log up.
 				first, _ := w.store.Bounds()
-				if _, err = w.store.Read(first, 1<<30); errors.Is(err, core.ErrDamaged) {
-					w.disk.Kill()
-					err = w.open()
+				if _, err := w.store.Read(first, 1<<30); !errors.Is(err, core.ErrGone) {
+					w.must(err)
 				}
 			}
 			switch {

@@ -27,7 +27,8 @@
 //
 // A coordinator stores only checkpoints and hand-overs. Log from before the checkpoint is kept for nodes that lag: 10
 // minutes of it, at most 2 GiB, and only while the disk has 64 MiB free. Only the segments that are being written stay open.
-// A start reads only the index of such a segment, so damage to it is found when it is read. The next start then reads it too.
+// A start reads only the index of such a segment, so damage to it may be found only when it is read.
+// Such damage costs that segment and those before it, and nothing else.
 //
 // A checkpoint that does not fit is refused, and the store goes on.
 //
@@ -39,9 +40,9 @@
 // The disk must honour flushes. A failed
 // write or sync stops the node. Every start and read checks for bad checksums and missing or unreadable files. A bad
 // record of the log is repaired if a slot has a copy of it. If not, it is damage if the file end, a later record or
-// a later copy shows that it had been synced, or if its write lies within the blanks, has none left, and may have had a copy. The store is then set aside,
-// all but its intact evidence and hand-overs. Otherwise it is the torn end of the log, which is dropped. A file of
-// another version is refused and left unchanged.
+// a later copy shows that it had been synced, or if its write lies within the blanks, has none left, and may have had a copy. Unless the node can do without that segment,
+// the store is then set aside, all but its intact evidence and hand-overs. Otherwise it is the torn end of the log, which is dropped.
+// A file of another version is refused and left unchanged.
 //
 // A Write puts its records at the end of the log and a copy into one of the segment's two slots, and syncs both at once.
 // A power cut before that sync has ended leaves a blank in the write or an older copy in the slot, and damage leaves neither.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
@@ -87,16 +88,73 @@ func TestALostOrGarbledIndexCostsOnlyTime(t *testing.T) {
 	}
 }
 
-// A read that meets damage stops the node. A start that did not see it would stop at each such read, for good.
-func TestDamageThatAReadFindsInOlderLogIsSeenByTheNextStart(t *testing.T) {
+// spoilers damage a segment in each way, at the span p.
+var spoilers = map[string]func(w *world, p span){
+	"a record":   func(w *world, p span) { w.disk.Flip(p.segment.name(), 8*(p.from+recordHeaderSize)) },
+	"its header": func(w *world, p span) { w.disk.Flip(p.segment.name(), 8*20) },
+	"the file":   func(w *world, p span) { w.must(w.disk.Mount().Remove(p.segment.name())) },
+}
+
+func TestDamageToOlderLogCostsOnlyThatLog(t *testing.T) {
 	w := withOlderLog(t)
-	p := w.store.spans[3]
-	w.disk.Flip(p.segment.name(), 8*(p.from+recordHeaderSize))
-	check(t, w.open())
-	_, err := w.store.Read(p.first, 0)
-	wantErr(t, err, core.ErrDamaged)
+	intact, model, spans := w.disk, w.model, slices.Clone(w.store.spans)
+	needed := w.store.find(491)
+	for what, spoil := range spoilers {
+		for _, when := range []string{"running", "stopped", "stopped without indexes"} {
+			for _, i := range []int{1, 7, needed - 1} {
+				if when == "running" && what == "its header" { // which no read looks at
+					continue
+				}
+				t.Logf("%s of segment %d, while %s", what, i, when)
+				w.disk, w.model = intact.Clone(), model
+				warnings := 0
+				w.opts.LostOlder = func(error) { warnings++ }
+				switch when {
+				case "running":
+					check(t, w.open())
+				case "stopped without indexes":
+					check(t, w.disk.Mount().Remove(spans[0].segment.indexName()))
+				}
+				if spoil(w, spans[i]); when != "running" {
+					check(t, w.open())
+				}
+				_, err := w.store.Read(1, 1<<30)
+				wantErr(t, err, core.ErrGone)
+				for range 2 {
+					if first, _ := w.store.Bounds(); first != spans[i+1].first || warnings != 1 {
+						t.Fatalf("the log begins at batch %d after %d warnings, want %d after one", first, warnings, spans[i+1].first)
+					}
+					check(t, w.model.differs(w.store))
+					w.acknowledge(100)
+					w.disk.Crash()
+					w.reopen()
+				}
+			}
+		}
+	}
+}
+
+func TestDamageToNeededLogIsNeverPassedOver(t *testing.T) {
+	w := withOlderLog(t)
+	w.reopen()
+	for range 40 {
+		w.acknowledge(1500)
+	}
 	w.disk.Kill()
-	wantErr(t, w.open(), core.ErrDamaged)
+	intact, spans := w.disk, slices.Clone(w.store.spans)
+	for _, p := range spans[w.store.find(491) : len(spans)-1] {
+		for what, spoil := range spoilers {
+			w.disk = intact.Clone()
+			check(t, w.open())
+			spoil(w, spans[3])
+			spoil(w, p)
+			if _, err := w.store.Read(p.first, 0); what != "its header" && (err == nil || errors.Is(err, core.ErrGone)) {
+				t.Errorf("with damage to %s of %s, a read gives %v", what, p.segment.name(), err)
+			}
+			w.disk.Kill()
+			wantErr(t, w.open(), core.ErrDamaged)
+		}
+	}
 }
 
 // The refill's checkpoint is of the last indexed batch, so the numbers alone do not show that the log was emptied.

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"math"
 
 	"github.com/lockledger/lockledger/internal/core"
@@ -32,8 +33,10 @@ func (s *Store) ReadTo(from, to uint64, maxBytes int) ([][]byte, error) {
 	for _, p := range spans {
 		all, err := p.read(s.dir)
 		if err != nil {
-			if err = s.explain(&p.segment.dropped, err); errors.Is(err, core.ErrDamaged) { // the next start must see that too
-				err = errors.Join(err, s.removeIndex(p.segment.indexName()))
+			err = s.explain(&p.segment.dropped, err)
+			if (errors.Is(err, core.ErrDamaged) || errors.Is(err, fs.ErrNotExist)) && s.giveUpOlder(p.segment) {
+				s.opts.LostOlder(err)
+				err = fmt.Errorf("batch %d: %w", from, core.ErrGone)
 			}
 			return nil, err
 		}

@@ -86,6 +86,9 @@ func (s *Store) tidyFor(growth int64) (more bool, err error) {
 		return true, err
 	}
 	if g := s.dropSegment(room); g != nil {
+		if g.lost { // its blocks are not fit for another use
+			return true, s.removeLost(g.name(), g.indexName())
+		}
 		return true, errors.Join(s.retire(g.name(), g.salt, max(g.size, g.end)), s.removeIndex(g.indexName()))
 	}
 	if saved, err := s.indexOlder(room); saved || err != nil {
