@@ -14,4 +14,4 @@ The extra keys are ordinary slots, and 0.6.0 reads such tables.
 **Test.** `TestALookUpMissesNoIDForALostFile`. `TestASearchGoesOnPastATableThatRotationTakes` used to demand an error for a listed table that could not be opened, and now demands the right answer.
 
 **Cost.** One more small file and sync for each file of log without ids, and three probes of each table in place of one. In log that 0.6.0 archived, each look-up reads the files without ids.
-There a file that is lost with its table, and anywhere a table whose bytes are altered, still shows only in `verify`.
+There a file that is lost with its table still shows only in `verify`. A table whose bytes are altered has [its own page](altered-table-hides-a-job.md).

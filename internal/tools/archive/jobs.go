@@ -11,22 +11,19 @@ import (
 	"os"
 	"slices"
 
-	"github.com/lockledger/lockledger/internal/base/durable"
 	"github.com/lockledger/lockledger/internal/protocol/wire"
 	"github.com/lockledger/lockledger/internal/tools/follow"
 )
 
 // Beside each file of log is a hash table of the Once ids that it names, so a look-up reads a few
-// bytes of each. It has 8-byte slots, of which half are zero, and is probed linearly. It only says where to look.
+// bytes of each. It only says where to look.
 // Releases up to 0.6.0 wrote no table for a file without ids, and no endKeys.
-
-const slotBytes = 8
 
 // jobKey differs from file to file, so that nobody can prepare ids which collide.
 func jobKey(file uint64, id []byte) uint64 {
 	var room [8 + wire.MaxName]byte
 	sum := sha256.Sum256(append(binary.BigEndian.AppendUint64(room[:0], file), id...))
-	return binary.BigEndian.Uint64(sum[:]) | 1<<63
+	return binary.BigEndian.Uint64(sum[:]) | keyBit
 }
 
 // endKeys are in a table beside its ids. The first says that the table has the second, which is that of the file's last batch.
@@ -52,20 +49,6 @@ func jobKeys(keys []uint64, file uint64, s *follow.Stretch) []uint64 {
 	return keys
 }
 
-func saveJobs(path string, keys []uint64) (size int64, _ error) {
-	slots := uint64(2 * len(keys))
-	table := make([]byte, slots*slotBytes)
-	for _, key := range keys {
-		for i := key % slots; ; i = (i + 1) % slots {
-			if held := binary.BigEndian.Uint64(table[i*slotBytes:]); held == 0 || held == key {
-				binary.BigEndian.PutUint64(table[i*slotBytes:], key)
-				break
-			}
-		}
-	}
-	return int64(len(table)), durable.WriteFile(path, table, 0o600)
-}
-
 // mayHaveJob reports whether a table has the key, or is not for all of the batches, since a later file of log is lost.
 func mayHaveJob(path string, key uint64, of Batches) (bool, error) {
 	file, err := os.Open(path)
@@ -79,26 +62,12 @@ func mayHaveJob(path string, key uint64, of Batches) (bool, error) {
 	}
 	var has [3]bool
 	for i, key := range append(endKeys(of.First, of.Last), key) {
-		if has[i], err = probe(file, size, key); err != nil {
+		if has[i], err = lookUp(file, size, of.First, key); err != nil {
 			return false, fmt.Errorf("%s: %w", path, err)
 		}
 	}
 	givesEnd, endsThere, hasID := has[0], has[1], has[2]
 	return hasID || givesEnd && !endsThere, nil
-}
-
-func probe(table io.ReaderAt, size int64, key uint64) (bool, error) {
-	slots := uint64(size / slotBytes)
-	var slot [slotBytes]byte
-	for n := range slots {
-		if _, err := table.ReadAt(slot[:], int64((key%slots+n)%slots*slotBytes)); err != nil {
-			return false, err
-		}
-		if held := binary.BigEndian.Uint64(slot[:]); held == 0 || held == key {
-			return held == key, nil
-		}
-	}
-	return false, errors.New("it is damaged")
 }
 
 // Batches are those from First to Last.
@@ -127,7 +96,7 @@ func (a *Archive) Job(id []byte) (places []Batches, _ error) {
 		for i = max(i-1, 0); logs[i] <= r.Last; i++ {
 			file := Batches{logs[i], min(logs[i+1]-1, r.Last)}
 			has, err := mayHaveJob(a.path(shard, fileName(filesJobs, file.First)), jobKey(file.First, id), file)
-			if errors.Is(err, fs.ErrNotExist) {
+			if errors.Is(err, fs.ErrNotExist) || errors.Is(err, errBadTable) {
 				has, err = a.logMayHaveJob(shard, file, id) && a.dropped(shard, file.Last-1) == nil, nil
 			}
 			if err != nil {
@@ -143,7 +112,7 @@ func (a *Archive) Job(id []byte) (places []Batches, _ error) {
 	return places, nil
 }
 
-// logMayHaveJob reads batches that have no table. It is true if they cannot be read.
+// logMayHaveJob reads batches that have no sound table. It is true if they cannot be read.
 func (a *Archive) logMayHaveJob(shard uint16, file Batches, id []byte) bool {
 	source := &reader{Archive: a, shard: shard, at: file.First - 1, last: file.Last}
 	defer source.close()

@@ -331,7 +331,7 @@ func (w *Writer) commit(open *pack.Writer) error {
 	if _, err := open.Commit(); err != nil {
 		return err
 	}
-	jobBytes, err := saveJobs(w.a.path(w.shard, fileName(filesJobs, w.first)), append(w.jobs, endKeys(w.first, w.tip.Index)...))
+	jobBytes, err := saveJobs(w.a.path(w.shard, fileName(filesJobs, w.first)), w.first, append(w.jobs, endKeys(w.first, w.tip.Index)...))
 	if err != nil {
 		return err
 	}
