@@ -14,7 +14,7 @@
 Damage to any segment with a batch after the checkpoint, or to the last one, still sets the store aside.
 
 **Tests.** `TestDamageToOlderLogCostsOnlyThatLog` spoils a record, a header or a whole file, in a running store and in a stopped one, with and without indexes. `TestDamageToNeededLogIsNeverPassedOver` has the other side.
-They replace a test that demanded the stop. `TestFlippedBit` now accepts that older log is gone, and then compares all that is left with the model.
+They replace a test that demanded the stop. `TestFlippedBit` now accepts that older log is gone, and then compares all that is left with the model. `TestTheWordCoversTheShardsThatAreWhole` wrote garbage to a first segment that the witness did not need, and now spoils the last.
 
 `TestRandomRuns` met the same with seed 1015625019, in which such damage showed while two other witnesses were refilling.
 

@@ -19,7 +19,9 @@ func TestTheWordCoversTheShardsThatAreWhole(t *testing.T) {
 	defer c.Close()
 	w := c.Witnesses[0]
 	damage := func(shard uint16) {
-		must(t, os.WriteFile(filepath.Join(node.ShardDir(w.Dir(), shard), "log-0000000000000001"), []byte("garbage"), 0o600))
+		segments, err := filepath.Glob(filepath.Join(node.ShardDir(w.Dir(), shard), "log-*"))
+		must(t, err)
+		must(t, os.WriteFile(segments[len(segments)-1], []byte("garbage"), 0o600)) // which it cannot do without
 	}
 	w.Kill()
 	c.Witnesses[1].Kill()
