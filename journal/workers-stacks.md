@@ -17,7 +17,7 @@ These are from profiles on 20 crowded cores with AVX-512 switched off, so only t
 
 | | before | checks and writes on other goroutines | and callers' frames under 3 KiB |
 |---|---|---|---|
-| a collection's processor time | 1,900 to 4,300 | 1,300 to 3,400 | 440 to 560 |
+| a collection's processor time | 1,900 to 4,300 | 800 to 3,400 | 440 to 860 |
 | share of the program's time in copying stacks | 13.5% | 7.5% | under 3%, on new goroutines |
 | µs a grant | 122 | 91 | 91 |
 
@@ -69,8 +69,8 @@ In the best run the machine computed on 15.3 cores, and spent 7.9 in the kernel,
 
 - **The ordinary program** is stopped for 35 to 45 by each collection, with 16 clients as with 500, and none of that is the copying of stacks any more. It has 25,000 goroutines to scan, in about 850 ms of 32 threads' time.
   One job in 20 then meets a collection. For under one in 100 it would have to make about 1,000 bytes of garbage a grant, and a proof alone has 1,700, which `Proof` may need after the release.
-  A direct client's grants share one delivery. A program with fewer goroutines or more room for garbage should do better, which we did not time.
-- **The 25,000 workers** still fill the machine: 173 µs in the worker, 113 in the agent and 108 in the servers are 24 cores. A quarter of a worker's time is its signatures, and over a third of an agent's its four system calls a job.
+  A direct client's grants share one delivery. Fewer goroutines or more room for garbage [help a direct program](ordinary-programs.md). We did not time those behind agents.
+- **The 25,000 workers** still fill the machine: 173 µs in the worker, 113 in the agent and 108 in the servers are 24 cores. A quarter of a worker's time is its signatures, and about a quarter of an agent's its four system calls a job.
   And each process stops for its collector every 1.7 s, with 100 objects to visit for each of 3,125 clients. The generator's lateness shows that. The hottest records then queue behind the stopped holders.
 
 ## Wrong guesses, and what was not built
@@ -85,3 +85,21 @@ In the best run the machine computed on 15.3 cores, and spent 7.9 in the kernel,
 
 The question, before borrowing any: with these changes, and those to the pace of frames, do 25,000 workers behind eight agents get a p99 of 100 at 120,000 grants a second, and 300,000 of the burst? If not, are [an agent's packets](where-the-time-goes-on-separate-machines.md#the-answers) still what stops them?
 One machine has too few cores for that load. The smallest cluster has five witnesses, two coordinators, eight agents and eight machines of workers.
+
+All 23 were virtual, with 8 cores, an idle round trip of 2 and tunnels between them. They had their roles as they came. Each machine of workers ran one `bench --part` in two processes, with a key for each worker.
+There were 3 million records, and 10 s at each rate after 3 s at 60,000. These are all the runs, in their order, each on a new cluster. None had an error or a wrong answer, and all served the 120,000.
+
+| build | at 120,000: a transfer's p50 and p99 at the median part | the worst part's p99 | µs a grant in the workers | thousands served of the burst | cores taken at 120,000: leader; the most from another |
+|---|---|---|---|---|---|
+| 2bf51f21 | 31, 62 | 1,573 | 164 | 292 | 0.2; 2.7 |
+| 7ade035d | 32, 55 | 270 | 191 | 287 | 0.1; 2.3 |
+| 2bf51f21 | 39, 104 | 174 | 173 | 273 | 1.3; 2.1 |
+| 7ade035d | 38, 96 | 991 | 190 | 268 | 1.3; 3.1 |
+| 2bf51f21 | 34, 133 | 174 | 170 | 277 | 0.2; 2.0 |
+| 7ade035d | 41, 159 | 195 | 195 | 260 | 0.9; 2.5 |
+
+**The p99 of 100 is met in one run of three, and 300,000 in none. The changes gain a worker 11% of its time here, and no latency that shows beside the hosts' noise.**
+The old build did far better than its earlier 300 and 187,000 to 231,000, so that difference is the machines' and the layout's, and not ours. The limit of a transfer here is about 20.
+
+In the burst, the median agent's machine counted 259,000 to 281,000 TCP segments a second in every run, with either build and with four of its cores idle. That is about twice what its jobs need, so we suppose that the tunnel's own are counted too.
+The workers' machines had two cores idle. So packets still seem to be the limit, though we did not time the tunnels again. None of the changes saves a packet. More agents would spread them, and `Drop` saves one in five.

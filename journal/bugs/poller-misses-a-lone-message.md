@@ -1,6 +1,6 @@
 # The poller missed a lone message
 
-**Who found it.** Its author, 13 minutes after it had reached main. No release had it.
+**Who found it.** Its author, a quarter of an hour after it had reached main. No release had it.
 
 **How it showed.** One of 1,500 clients that were opened in turn got "no agent answers" after 10 s, on an agent that was idle.
 
