@@ -418,9 +418,7 @@ func testGivingUp(b *bank) {
 	if _, err := b.Apply(ctx, lockledger.Add(name, 1)); !errors.Is(err, context.DeadlineExceeded) {
 		b.t.Fatalf("one that was not gave %v", err)
 	}
-	if b.agents != nil {
-		b.awaitWaiters(0)
-	}
+	b.awaitWithdrawal()
 	closing, ended := b.open(), make(chan error)
 	go func() {
 		_, err := closing.Apply(b.ctx, lockledger.Add(name, 1))
@@ -436,9 +434,16 @@ func testGivingUp(b *bank) {
 	if err := <-ended; !errors.Is(err, want) {
 		b.t.Fatalf("one whose client was closed gave %v", err)
 	}
-	if b.agents != nil {
-		b.awaitWaiters(0) // the agent withdraws it when the stream ends, which may be after Close has returned
-	}
+	b.awaitWithdrawal()
 	b.check(holder.Release(b.ctx))
 	b.has(name, "nil")
+}
+
+// awaitWithdrawal waits for an agent, which withdraws a call only after its worker has returned. It does not wait for an Apply's own 54 s.
+func (b *bank) awaitWithdrawal() {
+	if b.agents != nil {
+		soon, cancel := context.WithTimeout(b.ctx, 20*time.Second)
+		defer cancel()
+		(&bank{b.Client, b.t, soon, b.cluster, b.agents}).awaitWaiters(0)
+	}
 }

@@ -2,7 +2,6 @@ package shell
 
 import (
 	"math/rand/v2"
-	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -11,9 +10,10 @@ import (
 	"github.com/lockledger/lockledger/internal/core"
 )
 
-// This file times how long the host keeps a thread of this process waiting. A nap shows a hypervisor or a stop.
+// This file times how long the host keeps a thread of this process waiting. A nap shows a hypervisor.
 // It misses other programs on the same cores, since the kernel lets a sleeper pass them, so the kernel's counts show those.
-// Neither counts the process's own load, which would follow it to any host. See journal/slow-leader.md.
+// Each counts only as far as others have used the cores, since the process's own load would follow it to any host.
+// See journal/slow-leader.md.
 
 const (
 	// The kernel's counts are read this often. They go in ticks of 10 ms.
@@ -30,6 +30,7 @@ type naps struct {
 	counted   coreUse
 	countedAt time.Time
 	byRivals  time.Duration
+	ofRivals  float64
 }
 
 func (e *env) Overslept() time.Duration {
@@ -43,20 +44,18 @@ func (e *env) Overslept() time.Duration {
 func (n *naps) take() {
 	if time.Since(n.countedAt) > countEvery {
 		use := readCoreUse()
-		n.counted, n.countedAt, n.byRivals = use, time.Now(), use.waitSince(n.counted)
+		n.byRivals, n.ofRivals = use.waitSince(n.counted), use.rivalsSince(n.counted)
+		n.counted, n.countedAt = use, time.Now()
 	}
-	n.late.Store(int64(max(nap(rand.N(core.LongestNap)), n.byRivals)))
+	n.late.Store(max(int64(float64(nap(rand.N(core.LongestNap)))*n.ofRivals), int64(n.byRivals)))
 	n.napping.Store(false)
 }
 
-// nap sleeps in the kernel, since Go's own timers are up to a millisecond late on any host. It returns how late it woke,
-// which on Linux includes any time for which the process was stopped, times the share of its cores that the process left unused.
+// nap sleeps in the kernel, since Go's own timers are up to a millisecond late on any host. It returns how late it woke.
 func nap(length time.Duration) time.Duration {
-	used, start := read(unix.CLOCK_PROCESS_CPUTIME_ID), time.Now()
+	start := time.Now()
 	_, _ = unix.Select(0, nil, nil, nil, new(unix.NsecToTimeval(int64(length)))) // a signal only ends it early
-	slept := time.Since(start)
-	busy := float64(read(unix.CLOCK_PROCESS_CPUTIME_ID)-used) / float64(max(slept, 1)) / float64(runtime.GOMAXPROCS(0))
-	return time.Duration(float64(max(slept-length, 0)) * max(1-busy, 0))
+	return max(time.Since(start)-length, 0)
 }
 
 // coreUse has the kernel's running totals.
@@ -73,4 +72,13 @@ func (u coreUse) waitSince(before coreUse) time.Duration {
 	}
 	taken := float64(max(u.busy-before.busy-ran, 0)) / float64(all)
 	return time.Duration(float64(stepLasts) * float64(waited) / float64(ran) * taken)
+}
+
+// rivalsSince returns the share of the work on the process's cores that was not its own. That includes what a hypervisor took.
+func (u coreUse) rivalsSince(before coreUse) float64 {
+	ran, busy := u.ran-before.ran, u.busy-before.busy
+	if before.all == 0 || ran <= 0 || busy <= ran {
+		return 0
+	}
+	return float64(busy-ran) / float64(busy)
 }

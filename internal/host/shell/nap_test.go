@@ -25,6 +25,15 @@ func TestOnlyWaitsThatOthersCauseCountAgainstTheHost(t *testing.T) {
 	}
 }
 
+func TestALateNapCountsOnlyAsFarAsOthersUseTheCores(t *testing.T) {
+	const s = time.Second
+	for others, want := range map[time.Duration]float64{0: 0, 2 * s: 0.5} {
+		if got := (coreUse{ran: 3 * s, busy: 3*s + others, all: 5 * s}).rivalsSince(coreUse{s, s, s, s}); got != want {
+			t.Errorf("with %v for others, it counts for %v", others, got)
+		}
+	}
+}
+
 func TestTheKernelsCountsOfTheCoresAreRead(t *testing.T) {
 	if u := readCoreUse(); runtime.GOOS == "linux" && (u.busy <= 0 || u.all < u.busy) {
 		t.Errorf("%+v", u)

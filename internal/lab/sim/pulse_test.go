@@ -84,6 +84,18 @@ func TestBadWeatherIsNotTakenForAStoppedLeader(t *testing.T) {
 	}
 }
 
+func TestAStarvedLeaderBesideASoundStandbyCostsOnlyItsTrial(t *testing.T) {
+	for seed := range uint64(2) {
+		w := start(t, sim.Config{Seed: seed, Witnesses: 5})
+		starve(w, 40*time.Millisecond, w.Leader(0))
+		newSteady(w)
+		before := w.Certified(0).Epoch
+		if w.Run(15 * time.Second); w.Certified(0).Epoch > before+1 {
+			t.Errorf("seed %d: %d new epochs", seed, w.Certified(0).Epoch-before)
+		}
+	}
+}
+
 // No witness can tell the first long pause from a failure.
 func TestLeadersThatPauseNowAndThenCostOneEpoch(t *testing.T) {
 	lengthy.Test(t)
