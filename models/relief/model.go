@@ -26,13 +26,14 @@ const (
 	noConvict  explore.Rule = "a convict is not tried"
 	rests      explore.Rule = "a witness rests after a trial"
 	restsAlike explore.Rule = "it rests even if the leader stays"
+	undoesOnce explore.Rule = "only a trial is undone, and not its undoing"
 	majority   explore.Rule = "a trial takes f+1 pre-votes"
 )
 
 const (
 	hasCause    explore.Promise = "an epoch ends only if an honest witness has seen that the standby would do better"
 	notAConvict explore.Promise = "the lead never goes to a convict"
-	noChurn     explore.Promise = "an honest witness helps to end at most one epoch in a rest"
+	noChurn     explore.Promise = "in a rest, an honest witness helps with at most one trial and its undoing"
 )
 
 type coordinator struct{ slow, far, convicted bool }
@@ -40,9 +41,11 @@ type coordinator struct{ slow, far, convicted bool }
 type witness struct {
 	strain, rest uint8
 	wishes       bool
+	tries        bool // this epoch is a trial
 	// These are for the promises only.
 	slowTicks, sinceTrial uint8
 	justified, forConvict bool
+	undone                bool
 }
 
 type state struct {
@@ -92,22 +95,32 @@ func weigh(m *mover, s *state, n int) {
 	w.strain, w.slowTicks = toward(w.strain, outrun), toward(w.slowTicks, hostIsWorse(s))
 	overtaken := s.leader.far && (s.overtakes || !m.Keeps(needsHarm)) && (!s.standby.far || !m.Keeps(comparesTo))
 	w.wishes = (outrun && (w.strain == slowFor || !m.Keeps(lasts)) || overtaken) && w.rest == 0 && (!s.standby.convicted || !m.Keeps(noConvict))
-	w.justified, w.forConvict = w.slowTicks == slowFor || linkIsWorse(s), s.standby.convicted
+	regrets := w.tries && w.rest > 0 && s.leader.far && !s.standby.far
+	w.wishes = w.wishes || regrets && (!s.standby.convicted || !m.Keeps(noConvict))
+	w.justified, w.forConvict = w.slowTicks == slowFor || linkIsWorse(s) || regrets, s.standby.convicted
 }
 
 func end(m *mover, s *state, moves bool) {
 	cause := false
 	for n := range s.witnesses {
 		w := &s.witnesses[n]
+		tries := false
 		if w.wishes {
 			cause = cause || w.justified
 			m.Require(notAConvict, !moves || !w.forConvict)
+		}
+		if w.wishes && w.rest > 0 {
+			m.Require(noChurn, !w.undone)
+			m.Reach("a trial of a far standby is undone", moves)
+			w.undone, tries = true, !m.Keeps(undoesOnce)
+		} else if w.wishes {
 			m.Require(noChurn, w.sinceTrial == 0)
 			if w.sinceTrial = rest; m.Keeps(rests) && (moves || m.Keeps(restsAlike)) {
 				w.rest = rest
 			}
+			w.undone, tries = false, moves
 		}
-		*w = witness{rest: w.rest, sinceTrial: w.sinceTrial}
+		*w = witness{rest: w.rest, sinceTrial: w.sinceTrial, tries: tries, undone: w.undone}
 	}
 	m.Require(hasCause, cause)
 	m.Reach("a slow host loses the lead", moves && hostIsWorse(s))

@@ -154,7 +154,11 @@ func (e *Election) Unelected(epoch wire.Epoch) {
 
 // EndEpoch notes how long an epoch lasted, and whether evidence from it stood against its leader.
 func (e *Election) EndEpoch(lasted time.Duration, charged bool) {
-	e.trials.end(e.view.Now())
+	var leader *Candidate
+	if n := e.leader(); n >= 0 {
+		leader = &e.candidates[n]
+	}
+	e.trials.end(e.view.Now(), leader)
 	e.shortest = min(max(2*e.shortest, time.Millisecond), brief/2)
 	if lasted > brief {
 		e.shortest = 0

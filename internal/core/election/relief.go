@@ -32,11 +32,14 @@ type trials struct {
 	wishedAt  time.Duration // the last time at which a trial was due, or nearly so
 	rest      time.Duration
 	restUntil time.Duration
+	relieved  *Candidate    // the leader before this epoch, if this is a trial
+	regret    time.Duration // like strain, for how long it would have done better
 }
 
 // link is the time that a coordinator takes to answer this witness.
 type link struct {
 	trips   core.Pacer
+	last    time.Duration
 	longest [2]time.Duration
 	span    time.Duration
 }
@@ -50,19 +53,22 @@ func (l *link) hear(offer *wire.Offer, now time.Duration) {
 		l.span, l.longest = now/tripSpan, [2]time.Duration{0, l.longest[0]}
 	}
 	l.trips.Finished(asked, now)
-	l.longest[0] = max(l.longest[0], now-asked)
+	l.last, l.longest[0] = now-asked, max(l.longest[0], now-asked)
 }
 
 // Weigh is called at each step of an open epoch. Overtakes is by how much the leader has
 // just let a read pass a write, if it has a delay record for that habit, or else zero.
 func (e *Election) Weigh(overtakes time.Duration) {
 	t, now := &e.trials, e.view.Now()
-	passed := min(now-t.weighed, UpFor)
-	if e.standby(e.hostIsQuicker) < 0 {
-		passed = -passed
+	count := func(lasted time.Duration, better func(leader, n int) bool) time.Duration {
+		passed := min(now-t.weighed, UpFor)
+		if e.standby(better) < 0 {
+			passed = -passed
+		}
+		return min(max(lasted+passed, 0), 2*slowFor) // the room above slowFor lets the witnesses agree though the reports waver
 	}
-	// The room above slowFor lets the witnesses agree though the reports waver.
-	t.weighed, t.strain, t.overtakes = now, min(max(t.strain+passed, 0), 2*slowFor), overtakes
+	t.strain, t.regret = count(t.strain, e.hostIsQuicker), count(t.regret, e.didBetter)
+	t.weighed, t.overtakes = now, overtakes
 	// A witness that is a little behind its peers must rest with them.
 	if now >= t.restUntil && t.strain > slowFor/2 || e.relief() >= 0 {
 		t.wishedAt = now
@@ -75,6 +81,9 @@ func (e *Election) Outdone() bool { return e.relief() >= 0 }
 // relief returns the standby to try, or -1.
 func (e *Election) relief() int {
 	t := &e.trials
+	if t.regret >= slowFor {
+		return e.standby(e.didBetter)
+	}
 	if t.strain < slowFor && t.overtakes == 0 || e.view.Now() < t.restUntil {
 		return -1
 	}
@@ -101,14 +110,22 @@ func (e *Election) hostIsQuicker(slow, quick int) bool {
 	return s.Late/hostMargin > q.Late && s.Late > (e.file.Tolerance+2*q.link.trips.Path())/wakesPerRound
 }
 
+// didBetter reports whether a trial has failed, since the new leader's link is much slower under its load than the old leader's host and link together.
+func (e *Election) didBetter(leader, n int) bool {
+	old := &e.candidates[n]
+	cost := e.file.Tolerance + max(old.link.longest[0], old.link.longest[1]) + wakesPerRound*old.Late
+	return old == e.trials.relieved && e.view.Now() < e.trials.restUntil && e.candidates[leader].link.last/hostMargin > cost
+}
+
 // end follows each epoch. The rest begins whoever leads next, since a few witnesses could have the same leader chosen again.
-func (t *trials) end(now time.Duration) {
-	if now-t.wishedAt < brief && now >= t.restUntil {
+func (t *trials) end(now time.Duration, leader *Candidate) {
+	if t.relieved = nil; now-t.wishedAt < brief && now >= t.restUntil {
+		t.relieved = leader
 		if now > t.restUntil+t.rest {
 			t.rest = 0
 		}
 		t.rest = min(max(2*t.rest, firstRest), longestRest)
 		t.restUntil = now + t.rest
 	}
-	t.strain, t.overtakes = 0, 0
+	t.strain, t.regret, t.overtakes = 0, 0, 0
 }

@@ -56,6 +56,29 @@ func TestAStandbyTakesOverFromALeaderOnASlowHost(t *testing.T) {
 	}
 }
 
+// A link that is ample for following can be too thin for leading.
+func TestATrialThatMakesRoundsWorseIsUndone(t *testing.T) {
+	t.Parallel()
+	w := start(t, sim.Config{Witnesses: 5})
+	s, old, standby, before := newSteady(w), w.Leader(0), standbyOf(w), w.Certified(0).Epoch
+	w.Drop(sim.From(standby), func(p *sim.Packet) bool {
+		leads := w.Leader(0) == standby
+		if leads {
+			w.After(100*time.Millisecond, func() { w.Deliver(p) })
+		}
+		return leads
+	})
+	mend := halve(w, old)
+	if !w.Until(3*time.Second, func() bool { return w.Leader(0) == standby }) {
+		t.Fatal("the standby was not tried")
+	}
+	mend()
+	if w.Run(20 * time.Second); w.Leader(0) != old || w.Certified(0).Epoch != before+2 {
+		t.Errorf("%v leads after %d new epochs", w.Leader(0), w.Certified(0).Epoch-before)
+	}
+	s.check(t, time.Second)
+}
+
 func TestNoStandbyIsTriedThatWouldDoNoBetter(t *testing.T) {
 	lengthy.Test(t)
 	const ms = time.Millisecond
