@@ -129,6 +129,7 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [Leaving an agent that still answers, and going back to one](choosing-an-agent.md)
 - [One set of states for four clients](stream-states.md)
 - [A line at the agent](a-line-at-the-agent.md)
+- [Telling an agent's key from other clients'](naming-agents.md)
 
 ## Backups, restores and upgrades
 
@@ -226,6 +227,11 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [Why a start waited for the standby](the-standby-at-a-start.md)
 - [What an hour of ids costs](an-hour-of-ids.md)
 - [What a package's check costs](what-a-packages-check-costs.md)
+- [An ordinary program on a new cluster](ordinary-programs.md)
+- [A crowd's reads ride with its writes](reads-that-ride.md)
+- [What a worker's stacks cost behind agents](workers-stacks.md)
+- [Standing queues, general steps and catching up](standing-queues.md)
+- [Trying a standby in place of a slow leader](slow-leader.md)
 
 ## Measurements
 
@@ -268,6 +274,7 @@ decision may have replaced an earlier one. [The manual](../README.md#documentati
 - [The fault drill: checking promises from outside](fault-drill.md)
 - [Checking `Get` and `Apply` from outside](checking-one-round.md)
 - [The healthy holder that lost its lock](starved-holder.md)
+- [CI on a host half as fast](ci-on-a-slower-host.md)
 - [Tests that failed by chance](chance-failures.md)
 - [Failures that had no explanation](unexplained-failures.md)
 - [Tests that had been eased](eased-tests.md)

@@ -8,11 +8,12 @@ There the steps that only compute took 1,825 s and not 1,038. Packages with real
 | failure | cause | change |
 |---|---|---|
 | `TestJobs`, `TestThroughAgents/endings`: "context deadline exceeded" | One minute covered all the parts of a test, which needs 19 s on three idle cores. Four other tests had each been given more time separately. | `lengthy.Context` gives five minutes, and is there only to tell a hang. The four patches are gone. |
-| `giving up`: a record has "1" | The test closed a worker whose `Apply` was waiting, and released the lock at once. The agent withdraws that call when it sees the stream end, which can be later. The worker had been told "unknown", so no promise was broken. | The test waits until the waiter has left, with the lock still held. |
-| `owner.txtar`, only when starved further | A stopped archive goes on for one second, and fetches the rest at its next start. | The script waits for the archive before it stops it. |
+| `giving up`: a record has "1" | The test closed a worker whose `Apply` was waiting, and released the lock at once. The agent withdraws that call when it sees the stream end, which can be later. The worker had been told "unknown", so no promise was broken. | The test waits until the waiter has left, with the lock still held. A second reader showed that five minutes for that would hide an agent that never withdraws it, since an `Apply` leaves by itself after 54 s. So it waits 20 s. |
+| `owner.txtar`, only when starved further | A stopped archive goes on for one second, and fetches the rest at its next start. | The script waits for the archive before it stops it. `restore-to-end.txtar` still checks that second. |
+| the packages' tests of a book, likewise | A new book replays all earlier tests' log, and a question waits 10 s for it. | They wait for the book first. |
 
 Starved three to four times over, with a disk that eight other users kept busy, six more tests failed: `books.txtar`, `TestTransfersToAFeeAccountAreEachWholeAndInOneOrder`, `TestANettingJobIsAllOrNothing`, `TestDeadWaitersLeaveTogether`, `TestInterruptedDemoCleansUp` and `TestDrillLies`.
-Each ran out of time or met one of the product's own limits, such as an `Apply`'s 54 s, and none gave a wrong answer. They are unchanged. CI now runs half as many of the two heaviest packages' tests at once.
+Each ran out of time or met one of the product's own limits, such as an `Apply`'s 54 s, and none gave a wrong answer. They are unchanged, as is TypeScript's "a long line of calls", whose 3 s of work took 22 and outlasted its hold. CI now runs half as many of the two heaviest packages' tests at once.
 
 **Where the compute stage's time went.** Processor seconds, from samples of each step:
 

@@ -42,13 +42,14 @@ The slowest transfers are those that meet the longest slices. About 1 ms at a wa
 | How late a thread wakes from a **nap** in the kernel | It sees neither links nor the core's long turns, and a stop gave 1 to 8 ms against 0.1. But the kernel lets a sleeper pass a busy loop, which gave only 0.1 to 1.3. With naps alone, the lead stayed for all 7 s under slices of 1 ms, and on a noisy machine under busy loops. |
 | **The worse of a nap, and the kernel's count times the share of the cores that others took** | We built this. Each covers what the other misses. The second factor takes a sound standby's 40% to next to nothing. |
 
-A coordinator whose own load fills its cores also wakes late, and would on any host. So each nap counts only for the share of the cores that the process left unused.
+A coordinator whose own load fills its cores also wakes late, and would on any host. So each nap at first counted only for the share of the cores that the process left unused.
+[That was too little](bugs/own-load-makes-equal-hosts-take-turns.md), and it now counts for the share of their work that others did. The figures below are from before then, and a stop by signals now moves nothing.
 
 Only the coordinator can measure these, so it needs two fields in its heartbeat, and rules 6. We had wanted a rule without them, and found none that leaves slow links alone.
 
 ## The rule
 
-[The manual](../docs/epochs.md#a-slow-leader) states it, and `models/relief` shows that each of nine conditions is needed. It ends in an ordinary pre-vote, so safety, locks, places and evidence are as in any failover.
+[The manual](../docs/epochs.md#a-slow-leader) states it, and `models/relief` shows that each of ten conditions is needed. It ends in an ordinary pre-vote, so safety, locks, places and evidence are as in any failover.
 
 The second field answers the witness's status, which gives a round trip to each coordinator. The shortest keeps the lead from going to a far standby for the sake of a millisecond.
 The longest tells a leader that feigns distance from links that are slow for all.
@@ -103,9 +104,12 @@ With naps alone, all the end-to-end tests ran under the race detector on four cr
 
 - **A real hypervisor was not staged.** The first figures came from one. Two early runs here had one that took 2 to 5 cores from all nodes alike, and naps rose from 0.1 ms to between 0.2 and 0.7 on both coordinators.
 - **A second slow host within the rest** is borne until the rest ends, which is a minute at first.
-- **The standby's distance from the clients is not known.** We take its distance from the witnesses for it. Nothing undoes a trial that has made rounds worse.
+- **The standby's distance from the clients is not known.** We take its distance from the witnesses for it. A trial is [undone](bugs/trial-strands-the-lead-on-a-worse-standby.md) only if the new leader's links to the witnesses prove slow.
 - **A host that is slow in another way,** such as a processor at half of its clock rate, or a quota that the leader's own load uses up, may not show. Nor does a leader that is slow on purpose and says that its host is sound.
 
 ## In the simulator
 
 300 random runs passed. In 150 more every leader said that it was slow, and the rest was cut to a second. No check of safety failed there, and four runs failed only because epochs never stopped changing.
+
+One older test changed. "leader starved" in `TestBadWeatherIsNotTakenForAStoppedLeader` forbade the very move that is now wanted, so its standby now says that it is late too.
+At a second reader's request the original case stays as `TestAStarvedLeaderBesideASoundStandbyCostsOnlyItsTrial`, which allows one epoch.

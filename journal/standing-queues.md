@@ -107,3 +107,15 @@ That machine was a tenth slower than the one that had carried 145,000. So the ru
 What is left is the round of any call: its hops, its sync and its checks.
 
 Catching up is now bound by one thread's replay. The backlog is 4.5 million grants, so 4 s need 0.9 µs for each, where the recorded burst takes 1.2 to 1.4 on our machine. The [known issue](bugs/missed-burst-stops-shard.md) stays.
+
+## The landed build
+
+Three runs in turns with the build before this work, on 32 cores. Brackets have the cores that the host took, and over 0.5 a figure compares nothing.
+
+| | before | after | target |
+|---|---|---|---|
+| `standing-queues.json` flat out for 3 s, thousands | 129 [0.2], 144 [0], 85 [3.5] | 133 [0.2], 118 [0.8], 119 [0.9] | 175 |
+| two witnesses catch up with a missed burst, s | 7.6 [0.1], 7.3 [1.4], 7.1 [3.1] | 6.4 [0], 7.0 [6.6], 7.0 [3.1] | 4 |
+
+So no gain is shown flat out, and catching up was a sixth shorter in the one quiet pair. The round with 200 queues needs the trial build's generator, and was not timed again.
+[standing-queues-trials.patch](standing-queues-trials.patch) has the trials' switches.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/lab/sim"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
@@ -157,4 +158,32 @@ func TestAStandbyThatSeemsQuickAndNeverLeadsCostsOneStall(t *testing.T) {
 		t.Errorf("%v leads after %d new epochs, want %v after 2", w.Leader(0), w.Certified(0).Epoch-before, leader)
 	}
 	s.check(t, time.Second)
+}
+
+func TestATrialBlamesNoStandbyOnAThinLink(t *testing.T) {
+	t.Parallel()
+	w := start(t, sim.Config{})
+	newSteady(w)
+	standby := standbyOf(w)
+	standby.Throttle(5_000)
+	for n := range 30 {
+		c := w.AddClient(cluster.Worker, 0)
+		var next func()
+		next = func() {
+			call := c.Acquire(sim.Exclusive(fmt.Sprint(n)))
+			call.Changed = func() {
+				if call.Err == nil && !call.Ended && !call.Lost {
+					call.Release()
+					w.After(20*time.Millisecond, next)
+				}
+			}
+		}
+		next()
+	}
+	halve(w, w.Leader(0))
+	blamed := w.Until(10*time.Second, func() bool { return len(w.Witnesses[0].Witness(0).Evidence()) > 0 })
+	for _, v := range w.Witnesses[0].Witness(0).Evidence() {
+		t.Log(v.Summary)
+	}
+	knownbug.Shows(t, "trial-strands-the-lead-on-a-worse-standby", blamed, "the honest standby gets a delay record in its trial")
 }

@@ -262,7 +262,7 @@ func (c *Counter) replayDue(ctx context.Context, period service.Range, before *p
 }
 
 // CountHours counts each whole hour that an archive has and that is not counted yet, once its calls have had the time to end.
-// An hour that fails holds up no other. Without Statements it reads the archive's.
+// It goes on after an hour that fails. Without Statements it reads the archive's.
 func (c *Counter) CountHours(ctx context.Context, now time.Time) (failed error) {
 	pieces, err := c.duePieces(now)
 	if err != nil || !slices.ContainsFunc(pieces, func(p piece) bool { return p.part == nil }) {
