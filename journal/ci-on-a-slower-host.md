@@ -26,3 +26,4 @@ Each ran out of time or met one of the product's own limits, such as an `Apply`'
 
 That is about half of the 33,000 that the stage had. The guess was that the rest is contention: 15 kinds of random run each started 32 simulated clusters at once, which took 95 GiB.
 They now take turns in two lines, with the same seeds. The scenarios run without the race detector, as the simulator's other tests already did: a simulated cluster has one thread.
+The stage then took 882 s from an empty build cache, where it had taken 1,038 from a full one. So contention was less of it than we had guessed.
