@@ -31,12 +31,15 @@ type bank struct {
 	agents  []string // that its clients go through
 }
 
-func newBank(t testing.TB, o local.Options) *bank {
+func newBank(t testing.TB, o local.Options) *bank { return newBankIn(t, t.TempDir(), o) }
+
+// newBankIn starts the cluster that dir has, or else a new one.
+func newBankIn(t testing.TB, dir string, o local.Options) *bank {
 	through := o.Agents == nil && throughAgents(t)
 	if through {
 		o.Agents = new(1)
 	}
-	cluster, err := local.Start(t.Context(), t.TempDir(), o)
+	cluster, err := local.Start(t.Context(), dir, o)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -10,9 +10,11 @@ import (
 	"time"
 
 	"github.com/lockledger/lockledger"
+	"github.com/lockledger/lockledger/internal/base/sig"
 	"github.com/lockledger/lockledger/internal/core/session"
 	"github.com/lockledger/lockledger/internal/host/runmarks"
 	"github.com/lockledger/lockledger/internal/lab/lengthy"
+	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/tools/local"
 )
 
@@ -142,8 +144,19 @@ func TestEachEndingOfAJobIsToldApart(t *testing.T) {
 func TestACallOffReadsTheMarksOfEarlierRuns(t *testing.T) {
 	lengthy.Test(t)
 	t.Parallel()
-	b, issued := newBank(t, local.Options{Witnesses: 3, Coordinators: 1, Shards: 2}), time.Now().Add(-time.Hour)
-	a, direct := b.attempts()[0], b.through(nil)
+	for _, rules := range []uint16{cluster.EarliestRules, cluster.KnownRules} { // runs save gates only under the later
+		t.Run(fmt.Sprint("rules ", rules), func(t *testing.T) {
+			dir, o := t.TempDir(), local.Options{Witnesses: 3, Coordinators: 1, Shards: 2}
+			if err := local.CreateAs(dir, o, sig.GenerateKey(), func(f *cluster.File) error { f.Rules = rules; return nil }); err != nil {
+				t.Fatal(err)
+			}
+			testMarksOfEarlierRuns(newBankIn(t, dir, o))
+		})
+	}
+}
+
+func testMarksOfEarlierRuns(b *bank) {
+	a, direct, issued := b.attempts()[0], b.through(nil), time.Now().Add(-time.Hour)
 	for _, dated := range []bool{false, true} {
 		id := func(name string) lockledger.Lock {
 			if dated {
@@ -154,6 +167,9 @@ func TestACallOffReadsTheMarksOfEarlierRuns(t *testing.T) {
 		for _, calledOffBefore := range []bool{false, true} {
 			for marks := range 4 { // starts and failures take turns
 				job := fmt.Sprint("job ", dated, calledOffBefore, marks)
+				if gate := runmarks.Gate(b.cluster.File, job); gate != "" && marks > 0 {
+					b.check(b.hold(id(gate)).MarkDone(b.ctx))
+				}
 				for n := 1; n <= marks; n++ {
 					if g := b.hold(id(runmarks.Name(job, n))); n%2 == 1 {
 						b.check(g.MarkDone(b.ctx))
@@ -175,8 +191,8 @@ func TestACallOffReadsTheMarksOfEarlierRuns(t *testing.T) {
 			}
 		}
 	}
-	b.apply(nil, lockledger.Once(runmarks.Name("namesake", 1)), lockledger.Add("other", 1))
-	a.callsOff(lockledger.Once("namesake"), lockledger.ErrMayHaveRun)
+	b.apply(nil, lockledger.Once(runmarks.Name("{namesake}", 1)), lockledger.Add("other", 1))
+	a.callsOff(lockledger.Once("{namesake}"), lockledger.ErrMayHaveRun)
 	a.callsOff(lockledger.Once("early").Issued(time.Now().Add(time.Hour)), lockledger.ErrTooEarly)
 }
 

@@ -81,12 +81,12 @@ func TestAMemberGetsItsOwnPastAndNoOthers(t *testing.T) {
 			t.Errorf("from the job on, the statement is %q (%v)", got, err)
 		}
 	}
-	// A mark is called off with no look at its own marks, as any id was by 0.6.0.
-	must(t, errors.Join(house.CallOff(r.ctx, lockledger.Once("own/off")), acquire(r.ctx, t, house, lockledger.Once("own/off#run-1#run-1")).MarkDone(r.ctx)))
-	if job, err := tenant.Job(r.ctx, "own/off"); err != nil || job.Ending != lockledger.JobCalledOff {
+	// With a tag, a mark is called off with no look at its own marks, as any id was by 0.6.0.
+	must(t, errors.Join(house.CallOff(r.ctx, lockledger.Once("own/{off}")), acquire(r.ctx, t, house, lockledger.Once("own/{off}#run-1#run-1")).MarkDone(r.ctx)))
+	if job, err := tenant.Job(r.ctx, "own/{off}"); err != nil || job.Ending != lockledger.JobCalledOff {
 		t.Errorf("a job that never ran is %+v: %v", job, err)
 	}
-	if job, err := tenant.Job(r.ctx, "own/off#run-1"); !errors.Is(err, lockledger.ErrMayHaveRun) {
+	if job, err := tenant.Job(r.ctx, "own/{off}#run-1"); !errors.Is(err, lockledger.ErrMayHaveRun) {
 		t.Errorf("a job that was started and then called off is %+v: %v", job, err)
 	}
 	if _, err := tenant.Job(r.ctx, "own/never"); !errors.Is(err, lockledger.ErrNoJob) || errors.Is(err, lockledger.ErrGap) {

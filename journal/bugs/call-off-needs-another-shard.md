@@ -25,3 +25,6 @@ So the marks stay the only record of a start, and the gate is only a short cut. 
 **Also left.** Behind an agent on the network, Python, TypeScript and Java check the first mark themselves, and know nothing of gates. Their job is now stopped at once, but their answer waits for the mark's shard.
 
 **Workaround.** Give the id a tag, which its marks share.
+
+**Tests that changed.** Three made a run's marks by hand, with no gate, which no `run` does in such a cluster. `TestACallOffReadsTheMarksOfEarlierRuns` now runs as before under rules 5, and with gates under rules 6.
+Its id that is only named like a mark has a tag, as have the ids in `TestAMemberGetsItsOwnPastAndNoOthers` and `books.txtar`.
