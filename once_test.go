@@ -191,8 +191,12 @@ func testMarksOfEarlierRuns(b *bank) {
 			}
 		}
 	}
-	b.apply(nil, lockledger.Once(runmarks.Name("{namesake}", 1)), lockledger.Add("other", 1))
-	a.callsOff(lockledger.Once("{namesake}"), lockledger.ErrMayHaveRun)
+	namesake := "namesake"
+	if runmarks.Gate(b.cluster.File, namesake) != "" { // which would show that no run has started
+		namesake = "{namesake}"
+	}
+	b.apply(nil, lockledger.Once(runmarks.Name(namesake, 1)), lockledger.Add("other", 1))
+	a.callsOff(lockledger.Once(namesake), lockledger.ErrMayHaveRun)
 	a.callsOff(lockledger.Once("early").Issued(time.Now().Add(time.Hour)), lockledger.ErrTooEarly)
 }
 

@@ -199,5 +199,10 @@ func TestACallOffFindsAStartedRunInAnyShard(t *testing.T) {
 		wantError(t, c.CallOff(r.ctx, lockledger.Once(started)), lockledger.ErrMayHaveRun)
 		must(t, c.CallOff(r.ctx, lockledger.Once(stopped)))
 		r.refuses("run --profile @worker --lease 1m --once "+stopped+" jobs/x -- true", "called off")
+
+		namesake := fmt.Sprint("namesake-", n)
+		must(t, acquire(r.ctx, t, c, lockledger.Once(namesake+"#run-1")).MarkFailed(r.ctx))
+		r.refuses("run --profile @worker --lease 1m --once "+namesake+" jobs/x -- false", "")
+		wantError(t, c.CallOff(r.ctx, lockledger.Once(namesake)), lockledger.ErrMayHaveRun)
 	}
 }

@@ -77,9 +77,9 @@ func (m *marks) takeBoth(ctx context.Context, again bool) (err error) {
 	return nil
 }
 
-// takeGate takes the gate of a job that has no mark yet.
+// takeGate takes the gate if it is unused. Earlier marks do not show that it is used, since another job may have had such an id.
 func (m *marks) takeGate(ctx context.Context) (err error) {
-	if m.gateID == "" || m.last.Number > 0 {
+	if m.gateID == "" {
 		return nil
 	}
 	m.gate, err = m.take(ctx, 0, m.client.TryAcquire)

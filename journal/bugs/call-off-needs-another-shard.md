@@ -27,4 +27,5 @@ So the marks stay the only record of a start, and the gate is only a short cut. 
 **Workaround.** Give the id a tag, which its marks share.
 
 **Tests that changed.** Three made a run's marks by hand, with no gate, which no `run` does in such a cluster. `TestACallOffReadsTheMarksOfEarlierRuns` now runs as before under rules 5, and with gates under rules 6.
-Its id that is only named like a mark has a tag, as have the ids in `TestAMemberGetsItsOwnPastAndNoOthers` and `books.txtar`.
+There its id that is only named like a mark has a tag, as have the ids in `TestAMemberGetsItsOwnPastAndNoOthers` and `books.txtar`.
+The second reader of that change found a hole: a run saved no gate if it found a first mark, which another job with the id `ID#run-1` can have made. A call-off then denied the run. Every run now asks for the gate, which costs a repeat one round.

@@ -11,3 +11,5 @@
 **Test.** `TestALateNapCountsOnlyAsFarAsOthersUseTheCores`. The find's script then saw no trial in two runs, against four of four. Busy loops and real-time slices on the leader's cores still moved the lead, in two runs each.
 
 **Cost.** A leader that is stopped by signals or a quota no longer looks slow, nor does one under a hypervisor that reports nothing. Only Linux has the counts.
+
+**Not tried.** By reading, a container with a quota on a busy host of many cores has rivals on all of them. A leader that its own load throttles there may still look slow.

@@ -13,6 +13,7 @@ The model has the rule too, though it was written just after the code.
 With busy loops in their place and 30 clients, the standby got records in two runs of two before the fix, and in none of three after it. The lead went back each time.
 
 **What is left.** With 300 clients the thin link fills within the 1.5 s. In one of the two runs that had a trial, the standby got delay records, and in both reads still took a second 4 s later. `TestATrialBlamesNoStandbyOnAThinLink` shows the records.
+By reading, a trial is not undone if it took a second epoch to begin, or if the load comes only after the rest.
 Any failover to that standby would do the same, as [with other thin links](thin-link-still-storms-epochs.md).
 
 **Why the trial stays.** Without it, a leader on a crowded host slows every call several times over for good, and that was the largest cost measured on separate machines. What is left needs a standby that is unfit to lead.

@@ -11,6 +11,7 @@ The packages count bytes only on the network. A local agent's refusal is believe
 
 **Test.** "can read past their line" in `TestCallersOnTheNetwork`.
 
-**Cost.** The line keeps a count for each name. Calls on different records may be admitted out of order.
+**Cost.** The line keeps a count for each name. Calls on different records may be admitted out of order. By reading, a worker that keeps its share full of small calls can keep its own wide one waiting.
 
 **What is left.** On the network, a worker with over 32 MiB of waiting requests still keeps its holder's call back in its own line, in all four languages. `test/known/waiting-writes-stall-a-holders-read` shows it. The same rule would serve there, and has not been built.
+By reading, the agent's line has two more such cases, since a call can pass only when it arrives. One is a read that came while its key was unconfirmed. The other is a share that is full of writes as small as the read.
