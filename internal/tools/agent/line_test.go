@@ -19,6 +19,7 @@ import (
 	"github.com/lockledger/lockledger"
 	"github.com/lockledger/lockledger/internal/host/agentlink"
 	"github.com/lockledger/lockledger/internal/host/profiles"
+	"github.com/lockledger/lockledger/internal/lab/knownbug"
 	"github.com/lockledger/lockledger/internal/lab/lengthy"
 	"github.com/lockledger/lockledger/internal/protocol/cluster"
 	"github.com/lockledger/lockledger/internal/protocol/stream"
@@ -167,6 +168,8 @@ func TestAStoppingAgentTakesTheWritesThatCrossItsNotice(t *testing.T) {
 	expectError(t, nil, syscall.Kill(a.cluster.Agents[0].PID(), syscall.SIGTERM))
 	<-s.Stopping()
 	s.expect(agentlink.ErrStopping, checked(get("read")))
+	tried := <-s.begin(checked(with(exclusive("held"), stream.Options{Flags: stream.NoWait})))
+	knownbug.Shows(t, "restart-fails-a-busy-try", errors.Is(tried, agentlink.ErrStopping), "a try is refused with no proof, so no other agent can show it to be busy")
 	s.expect(nil, checked(apply(put("paid", "1"))))
 	s.expect(nil, ending(stream.Renew, g))
 	s.expect(nil, ending(stream.Commit, g, put("held", "1")))

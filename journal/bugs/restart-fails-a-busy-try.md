@@ -1,0 +1,11 @@
+# A try of a busy record fails when its agent restarts (open)
+
+**Found by** `test/upgrade gated` on a starved machine, where calls took 600 ms. One of about 43,000 failed, in one run.
+
+**How it shows.** A `TryAcquire` gives "the call has moved to another agent, and its first attempt may still hold the records". An upgrade is promised to fail no call.
+
+**Cause, by reading.** An agent that stops refuses the tries that are under way, with no proof. The worker moves on, finds the record busy, and cannot tell another's lock from its own first attempt. 0.6.0 has the same rule.
+
+**No fix has been tried.** The agent would have to finish a try as it does a write, and the worker to wait for that answer, in four languages. Until then the upgrade's drills can fail now and then, the more often the slower their host is.
+
+**Test.** `TestAStoppingAgentTakesTheWritesThatCrossItsNotice` shows the refusal. The worker's error needs a race, and has no test of its own.
