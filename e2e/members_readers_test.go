@@ -20,6 +20,8 @@ import (
 
 // checkpointed writes until every witness has a checkpoint, from which newcomers then start.
 func (r *runbook) checkpointed() {
+	r.ctx = lengthy.Context(r.t) // hundreds of large commits, one after another
+	defer func() { r.ctx = deadline(r.t) }()
 	c := open(r.ctx, r.t, r.profile(), lockledger.WithLease(patience))
 	member, err := profiles.LoadMember(r.path("reader"))
 	must(r.t, err)
@@ -73,7 +75,6 @@ func TestReadersGetWhatOnlyWitnessesThatHaveLeftHave(t *testing.T) {
 	cursor := strings.TrimSpace(r.run("changes --profile @reader --cursor"))
 	r.run("put --profile @worker acct/1 behind")
 	r.checkpointed()
-	r.ctx = deadline(t) // for each step, since the whole takes as long as the machine needs
 	r.orderNewSites()
 	r.enact("owner", "all", "witness oslo", "witness rome", "witness bern")
 	r.run("put --profile @worker acct/1 latest")

@@ -15,7 +15,7 @@ There the steps that only compute took 1,825 s and not 1,038. Packages with real
 Starved three to four times over, with a disk that eight other users kept busy, six more tests failed: `books.txtar`, `TestTransfersToAFeeAccountAreEachWholeAndInOneOrder`, `TestANettingJobIsAllOrNothing`, `TestDeadWaitersLeaveTogether`, `TestInterruptedDemoCleansUp` and `TestDrillLies`.
 Each ran out of time or met one of the product's own limits, such as an `Apply`'s 54 s, and none gave a wrong answer. They are unchanged, as is TypeScript's "a long line of calls", whose 3 s of work took 22 and outlasted its hold. CI now runs half as many of the two heaviest packages' tests at once.
 
-The stages with real clocks also ran both at once, beside 16 busy loops, which made some steps three times as long. That TypeScript test failed again, two tests in the browser ran out of time, and the upgrade's drill had [one failed call](bugs/restart-fails-a-busy-try.md).
+The stages with real clocks also ran both at once, beside 16 busy loops, which made some steps three times as long. That TypeScript test failed again, two tests in the browser ran out of time, so did the writes that prepare `TestReadersGetWhatOnlyWitnessesThatHaveLeftHave`, which now have five minutes, and the upgrade's drill had [one failed call](bugs/restart-fails-a-busy-try.md).
 
 **Where the compute stage's time went.** Processor seconds, from samples of each step:
 
