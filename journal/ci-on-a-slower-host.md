@@ -16,6 +16,7 @@ Starved three to four times over, with a disk that eight other users kept busy, 
 Each ran out of time or met one of the product's own limits, such as an `Apply`'s 54 s, and none gave a wrong answer. They are unchanged, as is TypeScript's "a long line of calls", whose 3 s of work took 22 and outlasted its hold. CI now runs half as many of the two heaviest packages' tests at once.
 
 The stages with real clocks also ran both at once, beside 16 busy loops, which made some steps three times as long. That TypeScript test failed again, two tests in the browser ran out of time, so did the writes that prepare `TestReadersGetWhatOnlyWitnessesThatHaveLeftHave`, which now have five minutes, and the upgrade's drill had [one failed call](bugs/restart-fails-a-busy-try.md).
+In `TestJobs`, 200 transfers across shards on one record met an `Apply`'s 54 s. They take 2.5 s on an idle machine, as under 0.6.0, and that test is unchanged.
 
 **Where the compute stage's time went.** Processor seconds, from samples of each step:
 
